@@ -139,6 +139,37 @@ def test_a_backup_that_is_copied_into_place_is_untouched_and_nothing_is_lost(tmp
         assert np.array_equal(session.read("first"), first)
 
 
+def test_a_loop_warns_of_such_a_copy_and_a_shard_that_is_lost_meanwhile_is_reported(tmp_path):
+    store, weights = tmp_path / "store", sw.Graph().variable("w", (4,), "int64", 0)
+    with sw.local(1, 1, store=store) as cluster, cluster.session("night") as session:
+        step = session.compile(updates=weights.add(1))
+        step.run()
+        kept = session.save()
+        eventually(lambda: len(folders.files(store, "manifests/night-*/*")) == 1)
+        backup = folders.copy(store, tmp_path / "backup")
+        step.run()
+        session.save()
+        step.run()
+        inject.exchange(store, backup)
+        eventually(lambda: is_refused(cluster))
+        with (
+            pytest.warns(RuntimeWarning, match="stepwise store put-back"),
+            pytest.raises(sw.CheckpointError, match="stepwise store put-back"),
+        ):
+            sw.fit(step, 10, save_every=2, patience=1, progress=False)
+
+        os.kill(cluster.nodes("parameter")[0].pid, signal.SIGKILL)
+        with pytest.raises(sw.Unavailable, match="stepwise store put-back"):
+            session.read("w")
+        store_command("put-back", store, "--store", store)
+        eventually(lambda: not is_refused(cluster))
+        eventually(lambda: any("backup" in loss.reason for loss in session.losses()))
+        with pytest.raises(sw.StepsLost) as lost:
+            session.read("w")
+        session.acknowledge(lost.value)
+        assert lost.value.restored_step == kept.step and session.read("w").tolist() == [1] * 4
+
+
 @pytest.fixture(scope="module")
 def saved(tmp_path_factory):
     store = tmp_path_factory.mktemp("saved") / "store"
@@ -342,3 +373,31 @@ def test_a_store_that_an_earlier_build_wrote_opens_whole(request, tmp_path, vers
         if turn == 1:
             store_command("put-back", store, "--store", store)
             store_command("clean", "--store", store)
+
+
+@pytest.mark.parametrize("kind", ["folder", "s3"])
+def test_forks_of_forks_have_their_sources_layers_and_outlast_them_in_a_backup(request, tmp_path, kind):
+    store = request.getfixturevalue("seaweed").url("linked") if kind == "s3" else tmp_path / "store"
+    random, graph = np.random.default_rng(0), sw.Graph()
+    table = graph.variable("t", (60_000, 16), "float32", sw.init.normal(seed=1), shards=3)
+    update = table.scatter_add(graph.input("ids", (3000,), "int64"), np.ones((3000, 16), "float32"))
+    with sw.local(3, 1, store=store) as cluster:
+        session = cluster.session("0")
+        for generation in range(1, 5):
+            for _ in range(8):
+                session.compile(updates=update).run({"ids": random.integers(50_000, size=3000)})
+                checkpoint = session.save()
+            saved = session.read(table)
+            with session as source:
+                session = cluster.session(str(generation), fork=(source.workspace, checkpoint))
+                if kind == "folder" and generation == 1:
+                    assert {it.stat().st_nlink for it in store.glob("workspaces/1-*/initializers/*/*")} == {2}
+                source.drop_workspace()
+            assert np.array_equal(session.read(table), saved)
+        session.save(keep="last")
+    store_command("put-back", store, "--store", store)
+    with sw.local(2, 1, store=store) as cluster, cluster.session("4") as session:
+        session.restore("last", shards={"t": 7})
+        assert np.array_equal(session.read("t"), saved) and session.scrub() == []
+    subprocess.run([executable(), "export", "4", tmp_path / "t.safetensors", "--store", store], check=True)
+    assert (tmp_path / "t.safetensors").read_bytes().endswith(saved.tobytes())

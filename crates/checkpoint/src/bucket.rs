@@ -162,6 +162,10 @@ impl Bucket {
             .await
     }
 
+    pub(crate) async fn copy(&self, from: &Path, to: &Path) -> io::Result<()> {
+        Self::promptly(self.large_writes.run(|| async { Ok(self.client()?.copy(from, to).await?) })).await?
+    }
+
     pub(crate) async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
         let request = || async {
             match self.client()?.get(name).await {

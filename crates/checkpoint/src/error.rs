@@ -13,6 +13,8 @@ pub enum StoreError {
         place: String,
         /// What the store said.
         reason: String,
+        /// Whether the store was not in its place, which tells nothing of its files.
+        is_away: bool,
     },
     /// The store answered, but the part is missing or is not what was written.
     #[error("checkpoint part {place} is damaged: {reason}")]
@@ -21,6 +23,8 @@ pub enum StoreError {
         place: String,
         /// What is wrong with it.
         reason: String,
+        /// Whether that is that the store lacks it.
+        is_missing: bool,
     },
     /// A backup lacks something that it needs.
     #[error("{place} is not whole, so nothing has changed:\n  {}", flaws.join("\n  "))]
@@ -35,11 +39,31 @@ pub enum StoreError {
     Invalid(String),
 }
 
+/// The cause of an I/O error, if the store is not in its place.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Away {
+    #[error("the store's folder is not there; every machine must see the same one")]
+    NoFolder,
+    #[error("{0}")]
+    OtherStore(String),
+}
+
+impl StoreError {
+    pub(crate) fn unavailable(place: String, reason: String) -> Self {
+        Self::Unavailable { place, reason, is_away: false }
+    }
+
+    pub(crate) fn damaged(place: String, reason: String) -> Self {
+        Self::Damaged { place, reason, is_missing: false }
+    }
+}
+
 impl From<StoreError> for ChoreError {
     fn from(error: StoreError) -> Self {
         let text = error.to_string();
         match error {
             StoreError::Unavailable { .. } => Self::Store(text),
+            StoreError::Damaged { is_missing: true, .. } => Self::Missing(text),
             StoreError::Damaged { .. } | StoreError::NotWhole { .. } => Self::Damaged(text),
             StoreError::Invalid(_) => Self::Invalid(text),
         }

@@ -15,6 +15,7 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 use stepwise_protocol::StoreIdentity;
 
+use crate::error::Away;
 use crate::store::{Created, Fetched, MAX_RECORD_BYTES, Mode, buffer};
 use crate::stride::Disk;
 use crate::watchdog::{Watchdog, note_progress};
@@ -23,8 +24,6 @@ use crate::{direct, identity};
 /// These end the name of a file that is being written, or whose writer died.
 pub(crate) const PART_DRAFT: &str = ".unfinished";
 pub(crate) const RECORD_DRAFT: &str = ".unpublished";
-
-pub(crate) const NO_FOLDER: &str = "the store's folder is not there; every machine must see the same one";
 
 pub(crate) struct Folder {
     root: PathBuf,
@@ -62,7 +61,7 @@ impl Folder {
     pub fn hold(&self, identity: Option<StoreIdentity>) -> io::Result<Held<'_>> {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let handle = match rustix::fs::open(&self.root, flags, rustix::fs::Mode::empty()) {
-            Err(Errno::NOENT | Errno::NOTDIR) => return Err(io::Error::other(NO_FOLDER)),
+            Err(Errno::NOENT | Errno::NOTDIR) => return Err(io::Error::other(Away::NoFolder)),
             handle => File::from(handle?),
         };
         let link = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
@@ -79,7 +78,7 @@ impl Held<'_> {
             (Ok(held), Ok(in_place)) if (held.dev(), held.ino()) == (in_place.dev(), in_place.ino()) => {
                 Ok(())
             }
-            _ => Err(io::Error::other(NO_FOLDER)),
+            _ => Err(io::Error::other(Away::NoFolder)),
         }
     }
 
@@ -87,7 +86,8 @@ impl Held<'_> {
         let Some(expected) = self.identity else { return Ok(()) };
         let shown = self.fetch(identity::NAME, 0..=MAX_RECORD_BYTES)?;
         let contents = if let Fetched::Whole(contents) = &shown { Some(contents.bytes()) } else { None };
-        identity::mismatch(expected, contents).map_or(Ok(()), |why| Err(io::Error::other(why)))
+        identity::mismatch(expected, contents)
+            .map_or(Ok(()), |why| Err(io::Error::other(Away::OtherStore(why))))
     }
 
     pub fn put(&self, name: &str, head: &[u8], body: &[u8], mode: Mode) -> io::Result<Created> {
@@ -107,6 +107,17 @@ impl Held<'_> {
             Err(error) => return Err(error),
         };
         self.sync_folders(Path::new(name), mode).map(|()| outcome)
+    }
+
+    /// No other file is ever given the new name, so if that is taken, it is by an earlier try.
+    pub fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        // The draft keeps the new folder from being removed.
+        let (_, draft) = self.start_draft(to, Mode::Replace, || self.require_identity())?;
+        let linked = fs::hard_link(self.root.join(from), self.root.join(to));
+        let _ = fs::remove_file(&draft);
+        ignoring(linked, ErrorKind::AlreadyExists)?;
+        File::open(self.root.join(to))?.sync_all()?;
+        self.sync_folders(Path::new(to), Mode::Replace)
     }
 
     /// Syncs every level, since whoever made a folder or won a race may die before syncing it. But each sync flushes

@@ -10,7 +10,7 @@ use stepwise_protocol::{LifeId, StoreIdentity};
 pub(crate) const NAME: &str = "identity";
 /// The file in which a life lists those that the store had before it, one identity a line.
 pub(crate) const REPLACED: &str = "replaced";
-pub(crate) const WRONG_STORE: &str = "this is not the cluster's checkpoint store";
+const WRONG_STORE: &str = "this is not the cluster's checkpoint store";
 
 /// Begins the file while a backup is being put back, if no cluster may use the store meanwhile.
 const UNFINISHED: &str = "unfinished";

@@ -27,8 +27,7 @@ impl Outline {
 impl Store {
     /// Reads the header and the ids of a part, whose rows must have this size.
     pub async fn outline_part(&self, part: &Part, row_bytes: usize) -> Result<Outline> {
-        let damaged =
-            |reason| StoreError::Damaged { place: format!("{}/{}", self.location(), part.path), reason };
+        let damaged = |reason| StoreError::damaged(format!("{}/{}", self.location(), part.path), reason);
         let read = |range| self.read_ranges(&part.path, vec![range]);
         let mut head = read(0..part.bytes.min(LONGEST_HEAD_BYTES as u64)).await?;
         let values_start = format::values_start(&head).map_err(damaged)?.min(part.bytes as usize);

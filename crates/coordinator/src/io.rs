@@ -133,7 +133,7 @@ pub enum StoreOutput {
     /// The stretches in the file of history.
     History(Vec<Packed>),
     /// The object is there, but can never be read, for this reason.
-    Unreadable(String),
+    Unreadable(Flaw),
     /// Whole paths, in any order.
     Listed(Vec<String>),
     /// They are gone.

@@ -8,12 +8,11 @@ use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_program::{Homes, MachineId, Standbys, TaskId};
 use stepwise_protocol::control::{Recipe, Source};
-use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::keeps::Provenance;
-use stepwise_protocol::ranges::overlap;
 use stepwise_protocol::{Part, StepNumber, VariableId, Version};
 
-use super::layers::{Composition, Layers, overlapping};
+use super::first_value::FirstValue;
+use super::layers::{Composition, Layers};
 use super::manifest::Serial;
 use super::shard_versions::ShardVersions;
 
@@ -40,8 +39,7 @@ pub struct Declaration {
     /// Its name, type, shape, number of shards and initializer.
     pub variable: Variable,
     /// Parts that are laid over the variable's initializer, if its first value was imported or too large for the log.
-    /// Their spans ascend and do not overlap.
-    pub first_value: Option<Vec<Part>>,
+    pub first_value: Option<FirstValue>,
     /// Where those came from.
     #[serde(default)]
     pub provenance: Provenance,
@@ -257,13 +255,7 @@ impl Declaration {
 
     /// The parts of its first value that hold any of these rows. The ranges ascend.
     pub fn first_parts_for(&self, ranges: &[Range<usize>]) -> Vec<&Part> {
-        let all = self.first_value.as_deref().unwrap_or_default();
-        let parts_for =
-            |rows| overlapping(all, |part| &part.span, rows).iter().filter(|it| overlap(rows, &it.span));
-        let mut parts: Vec<_> = ranges.iter().flat_map(parts_for).collect();
-        count_work(parts.len());
-        parts.dedup_by(|one, other| std::ptr::eq(*one, *other));
-        parts
+        self.first_value.as_ref().map_or_else(Vec::new, |it| it.parts_for(ranges))
     }
 }
 

@@ -92,8 +92,11 @@ pub enum Change {
     Damaged {
         /// The part of its folder's name that comes from its own.
         stem: String,
-        /// What to tell a client that opens it.
+        /// What to tell an operator who opens it.
         reason: String,
+        /// What any user may be told.
+        #[serde(default)]
+        public_reason: Option<String>,
     },
     /// The store has this stem's saved files in this folder, and no manifest of them. With none, that is over.
     Orphaned(String, Option<String>),

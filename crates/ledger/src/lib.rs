@@ -11,6 +11,7 @@ pub mod compaction;
 pub mod drops;
 pub mod evaluations;
 pub mod fetches;
+pub mod first_value;
 pub mod format;
 pub mod fragments;
 pub mod history;
@@ -112,6 +113,9 @@ pub struct Ledger {
     pub past_drops: PastDrops,
     /// The stems of the workspaces that could not be recovered, and why.
     pub damaged: BTreeMap<String, String>,
+    /// What any user may be told of those whose only flaw is their format's version.
+    #[serde(default)]
+    pub public_damage: BTreeMap<String, String>,
     /// By stem, the folders that hold a save and have no manifest.
     pub orphaned: BTreeMap<String, String>,
     /// By stem, the workspaces that are being recovered, each with as much of its history as has been read in this term.
@@ -380,6 +384,7 @@ impl Ledger {
                 self.lives.note_token(token);
                 // Each is about to be read again, and may have been repaired or removed.
                 self.damaged.clear();
+                self.public_damage.clear();
                 self.recovering.clear();
             }
             Change::Serial => self.serial.count += 1,
@@ -421,7 +426,8 @@ impl Ledger {
                 state.metadata.checkpoints.extend(found.checkpoints);
                 state.metadata.checkpoints.sort_by_key(|checkpoint| checkpoint.serial);
             }
-            Change::Damaged { stem, reason } => {
+            Change::Damaged { stem, reason, public_reason } => {
+                self.public_damage.extend(public_reason.clone().map(|reason| (stem.clone(), reason)));
                 self.recovering.remove(stem);
                 self.damaged.insert(stem.clone(), reason.clone());
             }

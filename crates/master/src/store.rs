@@ -101,7 +101,7 @@ fn run_job(store: &Store, job: StoreJob) -> BoxFuture<'_, Result<StoreOutput, St
 
 async fn get(store: &Store, path: &str) -> Result<StoreOutput, StoreError> {
     match store.get(path).await {
-        Err(StoreError::Damaged { reason, .. }) => Ok(StoreOutput::Unreadable(reason)),
+        Err(StoreError::Damaged { reason, .. }) => Ok(StoreOutput::Unreadable(reason.into())),
         outcome => outcome.map(StoreOutput::Got),
     }
 }

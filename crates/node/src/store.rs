@@ -209,6 +209,12 @@ impl StoreThreads {
         self.spawn(WRITING, admitted, async move { Outcome::Written(id, write.await) })
     }
 
+    pub(super) fn link(&mut self, id: PartId, name: String, part: Part) -> io::Result<()> {
+        let store = self.store();
+        let link = async move { Ok(store?.link_part(&name, &part).await?) };
+        self.spawn(READING, None, async move { Outcome::Written(id, link.await) })
+    }
+
     pub(super) fn read(&mut self, id: PartId, part: Part) -> io::Result<()> {
         if is_upload(&id) {
             let readers = self.upload_readers.entry(part.clone()).or_default();

@@ -317,6 +317,7 @@ impl TaskProcess {
             TaskOutput::ReadFile(job, read, folder) => {
                 self.store.read_file((job, self.task.tenant_of_job(job)), read, folder, self.data.roots())?
             }
+            TaskOutput::LinkPart(id, name, part) => self.store.link(id, name, part)?,
             TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,
         }
         Ok(())

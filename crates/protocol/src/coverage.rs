@@ -68,6 +68,10 @@ pub enum Probe {
     IndexWritten,
     /// A large workspace's save did not list the older parts that it builds on.
     OlderPartsTrusted,
+    /// A fork took a variable's parts as they are.
+    ForkLinkedParts,
+    /// The simulator compared a delta that changes something with the full export.
+    DeltaChecked,
     /// A shard followed a rollback by putting back the rows that had changed.
     ShardRewound,
     /// Several threads laid down a stretch of a shard.

@@ -146,8 +146,8 @@ class DamagedPart:
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> DamagedPart:
         """Makes one from the leader's reply."""
-        fields = {**fields, "rows": range(fields["rows"]["start"], fields["rows"]["end"])}
-        return cls(**fields)
+        rows = range(fields["rows"]["start"], fields["rows"]["end"])
+        return cls(fields["path"], fields["variable"], rows, fields["reason"])
 
 
 class Provenance(NamedTuple):

@@ -276,7 +276,7 @@ impl Backup {
         let name = ManifestName { serial: serials.fold(newest.serial, Ord::max), ..newest.clone() };
         let metadata = manifests::decode(&target, bytes).await?.and_then(|(decoded, _)| decoded.whole());
         let metadata =
-            metadata.map_err(|reason| StoreError::Damaged { place: target.place(&name.path()), reason })?;
+            metadata.map_err(|reason| StoreError::damaged(target.place(&name.path()), reason.to_string()))?;
         let metadata = Metadata { serial: name.serial, ..metadata };
         let bytes = format::encode_manifest(&metadata, metadata.committed);
         target.replace(&name.path(), bytes, None).await.map(|()| findings)
@@ -285,7 +285,7 @@ impl Backup {
     fn require(&self, findings: &Findings, must_be_whole: bool) -> Result<()> {
         if let Some(path) = &self.vanished {
             let reason = "it has just been deleted, so a cluster is using the backup".into();
-            return Err(StoreError::Unavailable { place: self.source.place(path), reason });
+            return Err(StoreError::unavailable(self.source.place(path), reason));
         }
         if must_be_whole && !findings.flaws.is_empty() {
             return Err(StoreError::NotWhole {

@@ -135,10 +135,10 @@ impl Backup {
         let files = copied.keys().filter(|&path| self.files.contains_key(path)).chain(&self.fences).cloned();
         let manifests = self.manifests.iter().map(|(name, _)| name.path());
         match files.chain(manifests).chain([REPLACED.into()]).find(|path| !present.contains(path)) {
-            Some(path) => Err(StoreError::Unavailable {
-                place: target.place(&path),
-                reason: "it has gone since it was copied, so the store stays as it was".into(),
-            }),
+            Some(path) => Err(StoreError::unavailable(
+                target.place(&path),
+                "it has gone since it was copied, so the store stays as it was".into(),
+            )),
             None => Ok(()),
         }
     }

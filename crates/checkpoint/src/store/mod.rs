@@ -16,7 +16,8 @@ use stepwise_tensor::{DType, Tensor};
 use url::Url;
 
 use crate::bucket::Bucket;
-use crate::folder::{Folder, Held, NO_FOLDER};
+use crate::error::Away;
+use crate::folder::{Folder, Held};
 use crate::format::{
     Encoded, {self},
 };
@@ -142,6 +143,23 @@ impl Store {
         self.put_part(&part.path, encoded).await.map(|()| true)
     }
 
+    /// Gives a part a second name, durably and without passing its bytes through this process. Either name outlasts the other's deletion.
+    pub async fn link_part(&self, name: &str, part: &Part) -> Result<Part> {
+        let to = &self.file(name)?;
+        self.prove_identity_before_writing().await?;
+        let link = |layer: Self| async move {
+            let (from, to) = (layer.file(&part.path)?, to.clone());
+            let outcome = match &self.backend {
+                Backend::Folder(folder) => {
+                    self.holding(folder, move |held| held.link(from.as_ref(), to.as_ref())).await
+                }
+                Backend::Bucket(bucket) => bucket.copy(&from, &to).await,
+            };
+            outcome.map_err(|error| self.unavailable(name, error))
+        };
+        self.in_either_layer(&part.path, link).await.map(|()| Part { path: name.into(), ..part.clone() })
+    }
+
     async fn put_part(&self, name: &str, Encoded { head, values }: Encoded) -> Result<()> {
         self.replace(name, head, Some(values)).await
     }
@@ -158,6 +176,7 @@ impl Store {
         let mut is_last_look = !self.is_doubted();
         loop {
             let (fetched, proof) = self.fetch(&part.path, part.bytes..=part.bytes).await?;
+            let is_missing = matches!(fetched, Fetched::Missing);
             let piece = match fetched {
                 Fetched::Missing => Err("it is missing".into()),
                 Fetched::WrongSize(size) => {
@@ -172,7 +191,11 @@ impl Store {
                 self.prove_identity().await.and(proof)?;
             }
             if piece.is_ok() || std::mem::replace(&mut is_last_look, true) {
-                return piece.map_err(|reason| StoreError::Damaged { place: self.place(&part.path), reason });
+                return piece.map_err(|reason| StoreError::Damaged {
+                    place: self.place(&part.path),
+                    reason,
+                    is_missing,
+                });
             }
         }
     }
@@ -217,16 +240,14 @@ impl Store {
         let mut is_second_try = false;
         loop {
             let (place, reason) = match self.read_part(part).await {
-                Err(StoreError::Unavailable { place, reason })
-                    if self.identity.is_some() && !is_away(&reason) =>
-                {
+                Err(StoreError::Unavailable { place, reason, is_away: false }) if self.identity.is_some() => {
                     (place, reason)
                 }
                 outcome => return outcome,
             };
             self.prove_identity().await?;
             if std::mem::replace(&mut is_second_try, true) {
-                return Err(StoreError::Damaged { place, reason: format!("it cannot be read: {reason}") });
+                return Err(StoreError::damaged(place, format!("it cannot be read: {reason}")));
             }
         }
     }
@@ -275,7 +296,7 @@ impl Store {
             Fetched::Missing => Ok(None),
             Fetched::Whole(contents) => Ok(Some(contents.bytes().to_vec())),
             Fetched::WrongSize(size) => {
-                Err(StoreError::Damaged { place: self.place(name), reason: format!("it has {size} bytes") })
+                Err(StoreError::damaged(self.place(name), format!("it has {size} bytes")))
             }
         }
     }
@@ -467,14 +488,19 @@ impl Store {
     }
 
     fn away(&self, reason: &str) -> StoreError {
-        StoreError::Unavailable { place: self.location.to_string(), reason: reason.into() }
+        StoreError::Unavailable { place: self.location.to_string(), reason: reason.into(), is_away: true }
     }
 
     fn unavailable(&self, name: &str, error: io::Error) -> StoreError {
-        let reason = error.to_string();
-        let is_wrong_store = reason.starts_with(identity::WRONG_STORE);
-        let place = if is_wrong_store { self.location.to_string() } else { self.place(name) };
-        StoreError::Unavailable { place, reason }
+        let away = error.get_ref().and_then(|cause| cause.downcast_ref());
+        match away {
+            Some(Away::OtherStore(reason)) => self.away(reason),
+            _ => StoreError::Unavailable {
+                place: self.place(name),
+                reason: error.to_string(),
+                is_away: away.is_some(),
+            },
+        }
     }
 }
 
@@ -482,11 +508,6 @@ impl std::fmt::Debug for Store {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_tuple("Store").field(&self.location).finish()
     }
-}
-
-/// Whether the `reason` for a failure is that the store was not in its place, which tells nothing of its files.
-fn is_away(reason: &str) -> bool {
-    reason == NO_FOLDER || reason.starts_with(identity::WRONG_STORE)
 }
 
 /// Refuses any name that could lead outside the store, or be spelt in two ways.

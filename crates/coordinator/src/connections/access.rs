@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_ledger::format::complaint_about_version;
+use stepwise_ledger::Ledger;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{Error, Open, Priority};
 use stepwise_protocol::limits::{Exceeded, Limit};
@@ -33,10 +33,10 @@ impl Access {
 
 /// Why the workspace with this stem cannot be recovered. Nobody can tell whose it is, so a user learns no more than its name
 /// and the version of its format.
-pub(crate) fn describe_damage(stem: &str, reason: &str, user: Option<&str>) -> String {
+pub(crate) fn describe_damage(ledger: &Ledger, stem: &str, reason: &str, user: Option<&str>) -> String {
     match user {
         None => reason.into(),
-        Some(_) if let Some(why) = complaint_about_version(reason) => {
+        Some(_) if let Some(why) = ledger.public_damage.get(stem) => {
             format!("a file of '{stem}' cannot be read: {why}")
         }
         Some(_) => format!(

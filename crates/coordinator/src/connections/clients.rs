@@ -360,7 +360,7 @@ impl Coordinator {
         let stem = stem_of_name(&name);
         // Earlier versions of the format had longer stems.
         if let Some((stem, reason)) = ledger.damaged.iter().find(|(other, _)| other.starts_with(&stem)) {
-            let reason = describe_damage(stem, reason, user.as_deref());
+            let reason = describe_damage(ledger, stem, reason, user.as_deref());
             return Err(Error::Checkpoint(format!("the workspace '{name}' cannot be recovered: {reason}")));
         }
         if open.generation.is_some() {

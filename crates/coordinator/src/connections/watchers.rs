@@ -47,9 +47,15 @@ impl Coordinator {
         let store_error = self.cx.store_error.clone().or(save_failure.map(without_file_names));
         let workspaces = open.zip(self.workspace_statuses(user));
         let slow = self.cx.machines().filter(|&(id, _)| self.cx.health.straggler(id).is_some());
-        let damaged = self.cx.ledger.damaged.iter().map(|(stem, why)| describe_damage(stem, why, user));
+        let damaged = self
+            .cx
+            .ledger
+            .damaged
+            .iter()
+            .map(|(stem, why)| describe_damage(&self.cx.ledger, stem, why, user));
         let orphans = self.cx.ledger.orphaned.iter();
-        let orphans = orphans.map(|(stem, folder)| describe_damage(stem, &describe_orphan(folder), user));
+        let orphans = orphans
+            .map(|(stem, folder)| describe_damage(&self.cx.ledger, stem, &describe_orphan(folder), user));
         VitalsReport {
             term: self.cx.leadership.term,
             leader: self.cx.leadership.address.clone(),

@@ -221,10 +221,10 @@ pub(super) fn adopt_allowances(cx: &mut Context, name: &ManifestName, bytes: &[u
     match decode_allowances(bytes) {
         Ok(stored) => replace_allowances(cx, name.serial, stored),
         Err(flaw) if cx.ledger.allowances_stored == Some(name.serial) => {
-            tracing::warn!(path, flaw, "the allowances are damaged, and will be written again from the log")
+            tracing::warn!(path, %flaw, "the allowances are damaged, and will be written again from the log")
         }
         Err(flaw) => {
-            tracing::error!(path, flaw, "the only copy of the allowances is damaged, so users are kept out");
+            tracing::error!(path, %flaw, "the only copy of the allowances is damaged, so users are kept out");
             cx.record(Change::AllowancesDamaged(Some(name.serial)));
         }
     }

@@ -18,7 +18,7 @@ use stepwise_ledger::workspace::Metadata;
 
 use super::fence::resign;
 use super::reconcile::failed_reads::FailedReads;
-use super::recovery::{blind_generation, describe_damage, record_damage, record_fragments};
+use super::recovery::{blind_generation, record_damage, record_fragments};
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::{StoreCall, StoreCallId, StoreOutput};
@@ -48,8 +48,8 @@ struct Reading {
     due_at: Duration,
     /// The manifest to fall back on.
     backup: Option<ManifestName>,
-    /// Why the newest manifest will not do, if the store lacks its history.
-    flaw: Option<String>,
+    /// Why the newest manifest will not do, if the store lacks its history, and the file concerned.
+    flaw: Option<(String, Flaw)>,
 }
 
 impl Histories {
@@ -118,7 +118,7 @@ impl Histories {
             }
             // Only a later leader deletes a manifest, so the next coordinator starts by reading the fences.
             Ok(StoreOutput::Got(None)) if ManifestName::parse(&path).is_some() => resign(cx),
-            Ok(StoreOutput::Got(None)) => self.try_backup(cx, reading, &path, "it is missing"),
+            Ok(StoreOutput::Got(None)) => self.try_backup(cx, reading, &path, &"it is missing".into()),
             Ok(StoreOutput::Unreadable(flaw)) => self.give_up(cx, reading, &path, flaw),
             _ => {
                 reading.unread.push(path);
@@ -152,18 +152,19 @@ impl Histories {
     }
 
     /// Follows a manifest that lacks history or an index. If a backup's is still beside it, it has never been whole in this life of the store.
-    fn try_backup(&mut self, cx: &mut Context, mut reading: Reading, path: &str, flaw: &str) {
+    fn try_backup(&mut self, cx: &mut Context, mut reading: Reading, path: &str, flaw: &Flaw) {
         let Some(older) = reading.backup.take() else { return self.give_up(cx, reading, path, flaw) };
         self.forget_reads(&reading.stem());
-        reading.flaw.get_or_insert_with(|| describe_damage(cx, path, flaw));
+        reading.flaw.get_or_insert_with(|| (path.into(), flaw.clone()));
         reading.unread = vec![older.path()];
         self.go_on(cx, reading);
     }
 
-    fn give_up(&mut self, cx: &mut Context, reading: Reading, path: &str, flaw: &str) {
+    fn give_up(&mut self, cx: &mut Context, reading: Reading, path: &str, flaw: &Flaw) {
         let stem = reading.stem();
         self.forget_reads(&stem);
-        record_damage(cx, stem, reading.flaw.unwrap_or_else(|| describe_damage(cx, path, flaw)));
+        let (path, flaw) = reading.flaw.as_ref().map_or((path, flaw), |(path, flaw)| (path, flaw));
+        record_damage(cx, stem, path, flaw);
     }
 
     fn forget_reads(&mut self, stem: &str) {

@@ -34,7 +34,7 @@ pub(super) use self::fence::Fence;
 pub(super) use self::garbage::leases::Leases;
 pub(super) use self::publisher::Unrecorded;
 pub(super) use self::reconcile::audit::Audit;
-pub(super) use self::reconcile::missing::record_damage;
+pub(super) use self::reconcile::missing::record_damaged_parts;
 pub(super) use self::reconcile::new_names::describe_orphan;
 pub(super) use self::recovery::blind_generation;
 pub(super) use self::replies::gate::Gate;

@@ -137,13 +137,13 @@ impl Recovery {
                     }
                     Ok(None) => {}
                     // An older manifest could bring back less than the store holds, and so is not tried.
-                    Err(flaw) => record_damage(cx, name.stem, describe_damage(cx, &path, &flaw)),
+                    Err(flaw) => record_damage(cx, name.stem, &path, &flaw),
                 }
                 Stage::ReadManifests(rest)
             }
             (Stage::ReadManifests(mut rest), Ok(StoreOutput::Unreadable(flaw))) => {
                 let name = rest.pop().expect("one is being read");
-                record_damage(cx, name.stem, describe_damage(cx, &path, flaw));
+                record_damage(cx, name.stem, &path, flaw);
                 Stage::ReadManifests(rest)
             }
             // Only a later leader deletes the newest manifest.
@@ -310,13 +310,11 @@ fn take_in(
     Ok(Some(Decoded { metadata, lack }))
 }
 
-pub(super) fn record_damage(cx: &mut Context, stem: String, reason: String) {
+pub(super) fn record_damage(cx: &mut Context, stem: String, path: &str, flaw: &Flaw) {
+    let reason = format!("'{}' is damaged: {flaw}", cx.ledger.file_of(path));
     tracing::error!(reason, "a workspace cannot be recovered");
-    cx.record(Change::Damaged { stem, reason });
-}
-
-pub(super) fn describe_damage(cx: &Context, path: &str, flaw: &str) -> String {
-    format!("'{}' is damaged: {flaw}", cx.ledger.file_of(path))
+    let public_reason = (!matches!(flaw, Flaw::Damage(_))).then(|| flaw.to_string());
+    cx.record(Change::Damaged { stem, reason, public_reason });
 }
 
 /// Rule: no record grows with a recovered workspace, or the log could not take it and no workspace would be served.

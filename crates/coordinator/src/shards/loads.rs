@@ -265,7 +265,7 @@ impl Shards {
                     refusal.map_or_else(|| why.clone(), |refusal| format!("{why}, and {refusal}")),
                 )
             }
-            ChoreError::Damaged(_) => Wait::Hopeless(Error::Checkpoint(why)),
+            ChoreError::Damaged(_) | ChoreError::Missing(_) => Wait::Hopeless(Error::Checkpoint(why)),
             ChoreError::Invalid(_) => Wait::Hopeless(Error::Placement(entry.declaration.variable.blame(why))),
             ChoreError::Store(_) => Wait::Trouble(
                 self.states.progress_at.clamp(since.saturating_sub(SILENCE_COUNTED), since),

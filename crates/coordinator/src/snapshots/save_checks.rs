@@ -12,7 +12,7 @@ use stepwise_protocol::coverage::Probe;
 use super::keeps;
 use super::save_queue::Listing;
 use crate::context::Context;
-use crate::durability::{WorkspaceDurability, record_damage};
+use crate::durability::{WorkspaceDurability, record_damaged_parts};
 use crate::io::StoreCall;
 use crate::late_calls::is_small_folder;
 use crate::store_jobs::{Needs, StoreJob};
@@ -84,10 +84,11 @@ pub(super) fn find_flaw(
                 variable: whole.variables[&variable].declaration.variable.name.clone(),
                 rows: part.span.clone(),
                 reason,
+                is_missing: true,
             }));
         }
     }
-    record_damage(cx, id, &older);
+    record_damaged_parts(cx, id, &older);
     flaw
 }
 

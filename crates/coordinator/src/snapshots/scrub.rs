@@ -51,7 +51,7 @@ pub(super) struct Scrubber {
     /// When the background's next read is due.
     due_at: Duration,
     /// What has been found since the last record, and when that was. Each damaged part is kept with its variable's id.
-    damaged: Vec<(VariableId, Part, String)>,
+    damaged: Vec<(VariableId, Part, ChoreError)>,
     intact: Vec<String>,
     recorded_at: Duration,
 }
@@ -163,8 +163,8 @@ impl Scrubber {
             (cx.state(self.workspace).saving.damaged().contains_key(&part.path), part.bytes);
         match outcome {
             Ok(_) => self.intact.extend(was_damaged.then_some(part.path)),
-            Err(ChoreError::Damaged(reason)) => {
-                self.damaged.extend((!was_damaged).then_some((variable, part, reason)))
+            Err(error @ (ChoreError::Damaged(_) | ChoreError::Missing(_))) => {
+                self.damaged.extend((!was_damaged).then_some((variable, part, error)))
             }
             Err(error) => {
                 pass.store.note_failure(error.to_string(), cx.now);
@@ -266,13 +266,14 @@ impl Scrubber {
         self.recorded_at = cx.now;
         let state = cx.state(self.workspace);
         let mut damaged = Vec::new();
-        for (variable, part, reason) in self.damaged.drain(..) {
+        for (variable, part, error) in self.damaged.drain(..) {
             // Retention may have removed it since the read began.
             let Some(declaration) = state.metadata.user_of(variable, &part) else { continue };
             Probe::ScrubFoundDamage.hit();
+            let (reason, is_missing) = (error.to_string(), matches!(error, ChoreError::Missing(_)));
             log_in!(error, state, reason, "a checkpoint is damaged");
             let variable = declaration.variable.name.clone();
-            damaged.push(DamagedPart { path: part.path, variable, rows: part.span, reason });
+            damaged.push(DamagedPart { path: part.path, variable, rows: part.span, reason, is_missing });
         }
         if !damaged.is_empty() {
             cx.edit(self.workspace, Edit::Saving(SavingEdit::Damaged(damaged)));

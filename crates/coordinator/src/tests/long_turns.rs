@@ -86,7 +86,7 @@ pub(super) fn warm_started(shards: u32, rows: usize, kept: usize) -> (World, Cli
     let part = |row| Part { path: format!("{folder}/{row}"), span: row..row + 1, bytes: 1, checksum: 0 };
     let parts: Vec<_> = (0..rows).map(part).collect();
     let entry = metadata.catalog.values_mut().next().unwrap();
-    Arc::make_mut(&mut entry.declaration).first_value = Some(parts.clone());
+    Arc::make_mut(&mut entry.declaration).first_value = Some(parts.clone().into());
     world.store.extend(parts.into_iter().map(|part| (part.path, Vec::new())));
     world.settings.checkpoints_kept = kept;
     world.elect();

@@ -100,7 +100,7 @@ impl StoredKeeps {
     pub fn load(self) -> Result<Keeps, Flaw> {
         let load_name =
             |(name, serial): (_, String)| Ok((name, Named { checkpoint: serial.parse()?, by: None }));
-        let loop_ends = decode_all(self.loop_ends, |serial| serial.parse::<Serial>())?;
+        let loop_ends = decode_all(self.loop_ends, |serial| Ok(serial.parse::<Serial>()?))?;
         Ok(Keeps { names: decode_all(self.names, load_name)?, loop_ends })
     }
 }

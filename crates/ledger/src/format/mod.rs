@@ -7,7 +7,8 @@
 //! {...}
 //! ```
 //!
-//! The checksum is the XXH3-64 of all that follows the first line, in hexadecimal. The structs in this folder are the
+//! The checksum is the XXH3-64 of all that follows the first line, in hexadecimal. From version 7 on, the version is its seed.
+//! The structs in this folder are the
 //! format, and they contain no type from elsewhere, so a change to the engine cannot alter it by accident. Users' saved
 //! work depends on it: to change it, raise [`VERSION`], go on reading the earlier ones, and add to `golden`.
 
@@ -34,14 +35,37 @@ pub use self::index::{Indexes, encode_index};
 pub use self::workspace::{Decoded, Manifest, decode_manifest, encode_manifest, encode_manifest_with};
 
 /// The version of the stored format that this build writes.
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 /// The oldest version that it reads, which release 0.2 wrote.
 const OLDEST_VERSION: u32 = 3;
 /// How objects began in versions 1 and 2, which were never released and cannot be read.
 const EARLY_MAGIC: [&[u8]; 2] = [b"stepwise\x01", b"stepwise\x02"];
 
 /// Why an object cannot be used, worded to follow its name.
-pub type Flaw = String;
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    /// It is from before the first release.
+    #[error("it is in a format older than version {OLDEST_VERSION}, which cannot be read")]
+    EarlyVersion,
+    /// Its header names this version.
+    #[error("it is in version {0} of the format, and this release reads {OLDEST_VERSION} to {VERSION}")]
+    UnknownVersion(String),
+    /// It is not what was written.
+    #[error("{0}")]
+    Damage(String),
+}
+
+impl From<String> for Flaw {
+    fn from(why: String) -> Self {
+        Self::Damage(why)
+    }
+}
+
+impl From<&str> for Flaw {
+    fn from(why: &str) -> Self {
+        Self::Damage(why.into())
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -80,13 +104,13 @@ pub fn decode_range_tombstone(bytes: &[u8]) -> Result<BTreeSet<String>, Flaw> {
 fn encode(kind: &str, value: &impl Serialize) -> Vec<u8> {
     let mut body = serde_json::to_vec(value).expect("the stored structs always serialize");
     body.push(b'\n');
-    let header = format!("stepwise {kind} {VERSION} {:016x}\n", XxHash3_64::oneshot(&body));
+    let header = format!("stepwise {kind} {VERSION} {:016x}\n", checksum_of(&body, VERSION));
     [header.as_bytes(), &body].concat()
 }
 
 fn decode<T: DeserializeOwned>(kind: &str, bytes: &[u8]) -> Result<T, Flaw> {
     serde_json::from_slice(checked_body(kind, bytes)?)
-        .map_err(|error| format!("it cannot be decoded: {error}"))
+        .map_err(|error| format!("it cannot be decoded: {error}").into())
 }
 
 /// Checks that a file of history or an index is what was written, which is far quicker than decoding it.
@@ -99,30 +123,25 @@ pub fn is_manifest(bytes: &[u8]) -> bool {
     bytes.starts_with(b"stepwise manifest ")
 }
 
-/// The end of a message from where it says that a file is in a version of the format that cannot be read, if it says so.
-pub fn complaint_about_version(message: &str) -> Option<&str> {
-    let starts = ["it is in version ", "it is in a format older than version "].map(|it| message.rfind(it));
-    starts.into_iter().flatten().max().map(|start| &message[start..])
+fn checksum_of(body: &[u8], version: u32) -> u64 {
+    XxHash3_64::oneshot_with_seed(if version >= 7 { version.into() } else { 0 }, body)
 }
 
 fn checked_body<'a>(kind: &str, bytes: &'a [u8]) -> Result<&'a [u8], Flaw> {
     if EARLY_MAGIC.iter().any(|magic| bytes.starts_with(magic)) {
-        return Err(format!("it is in a format older than version {OLDEST_VERSION}, which cannot be read"));
+        return Err(Flaw::EarlyVersion);
     }
     let end = bytes.iter().position(|&byte| byte == b'\n').ok_or("it has no header")?;
     let (header, body) = (String::from_utf8_lossy(&bytes[..end]), &bytes[end + 1..]);
     let ["stepwise", found, version, checksum] = header.split(' ').collect::<Vec<_>>()[..] else {
         return Err("it has no header".into());
     };
-    if !(OLDEST_VERSION..=VERSION).any(|known| version == known.to_string()) {
-        return Err(format!(
-            "it is in version {version} of the format, and this release reads {OLDEST_VERSION} to {VERSION}"
-        ));
-    }
+    let known = (OLDEST_VERSION..=VERSION).find(|known| version == known.to_string());
+    let version = known.ok_or_else(|| Flaw::UnknownVersion(version.into()))?;
     if found != kind {
-        return Err(format!("its kind is '{found}', and not '{kind}'"));
+        return Err(format!("its kind is '{found}', and not '{kind}'").into());
     }
-    if checksum != format!("{:016x}", XxHash3_64::oneshot(body)) {
+    if checksum != format!("{:016x}", checksum_of(body, version)) {
         return Err("its checksum is wrong".into());
     }
     Ok(body)

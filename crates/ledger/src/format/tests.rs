@@ -95,7 +95,7 @@ fn declarations() -> Vec<Declaration> {
     ];
     let large = Declaration {
         variable: variable("large", DType::I64, Initializer::Value(Tensor::scalar(0i64))),
-        first_value: Some(vec![part("first", 0..6)]),
+        first_value: Some(vec![part("first", 0..6)].into()),
         provenance: Default::default(),
     };
     inline.into_iter().map(Declaration::new).chain([large]).collect()
@@ -389,10 +389,10 @@ fn any_flipped_bit_or_lost_end_is_noticed() {
 
 #[test]
 fn another_version_or_kind_is_refused_by_name() {
-    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 6 ", " 7 ", 1);
-    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().contains("version 7"));
-    assert!(decode_manifest(b"stepwise\x02...").unwrap_err().contains("older than version 3"));
-    assert!(decode_manifest(&encode_tombstone("w")).unwrap_err().contains("tombstone"));
+    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 7 ", " 8 ", 1);
+    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().to_string().contains("version 8"));
+    assert!(decode_manifest(b"stepwise\x02...").unwrap_err().to_string().contains("older than version 3"));
+    assert!(decode_manifest(&encode_tombstone("w")).unwrap_err().to_string().contains("tombstone"));
 }
 
 #[test]

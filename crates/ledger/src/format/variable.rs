@@ -47,6 +47,7 @@ pub(super) struct StoredDeclaration {
     copies: u32,
     init: StoredInitializer,
     /// Parts that are laid over the initializer's values to give its first value.
+    /// Since version 7 they may overlap, and the later one counts.
     first_value: Option<Vec<StoredPart>>,
     /// Where those are listed, if not here. Since version 6.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -147,7 +148,9 @@ impl StoredVariable {
     pub fn load(self, all: &[Arc<Declaration>]) -> Result<(VariableId, Arc<Declaration>, Homes), Flaw> {
         let declaration = all.get(self.declaration).ok_or("a variable has no declaration")?;
         if self.homes.len() != declaration.variable.sharding().shards as usize {
-            return Err(format!("'{}' does not have one home for each shard", declaration.variable.name));
+            return Err(
+                format!("'{}' does not have one home for each shard", declaration.variable.name).into()
+            );
         }
         let task = |(machine, index)| TaskId { machine: MachineId(machine), index };
         Ok((VariableId(self.id), declaration.clone(), self.homes.into_iter().map(task).collect()))

@@ -173,7 +173,8 @@ pub struct Decoded {
 impl Decoded {
     /// The workspace, unless it lacks an index.
     pub fn whole(self) -> Result<Metadata, Flaw> {
-        self.lack.map_or(Ok(self.metadata), |(path, flaw)| Err(format!("it needs '{path}', and {flaw}")))
+        self.lack
+            .map_or(Ok(self.metadata), |(path, flaw)| Err(format!("it needs '{path}', and {flaw}").into()))
     }
 }
 

@@ -30,6 +30,9 @@ pub struct DamagedPart {
     pub rows: std::ops::Range<usize>,
     /// What is wrong with it.
     pub reason: String,
+    /// Whether it was only absent, so that a listing can show it to be back.
+    #[serde(default)]
+    pub is_missing: bool,
 }
 
 /// How far a save has come.

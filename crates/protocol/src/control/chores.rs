@@ -204,6 +204,8 @@ pub enum ImportFrom {
         /// The tensor's name in the file.
         tensor: String,
     },
+    /// Some of a saved variable's parts, each of which is checked and then linked as it is. The order's rows then mean nothing.
+    Parts(Vec<Part>),
 }
 
 /// What a chore gave.
@@ -259,4 +261,7 @@ pub enum ChoreError {
     /// other files, and they are getting on.
     #[error("too many reads are waiting")]
     Crowded,
+    /// The store lacks the part that was to be verified. Other chores say [`Self::Damaged`] of that too.
+    #[error("{0}")]
+    Missing(String),
 }

@@ -15,6 +15,7 @@ use stepwise_tensor::Tensor;
 
 use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
+use super::links::{Links, Request};
 use super::load::Load;
 
 /// The size of a part, and of one read from a file, on a task with memory to spare.
@@ -76,6 +77,8 @@ enum Input {
         is_last: bool,
     },
     Exhausted,
+    /// It takes whole parts, and looks at no row.
+    Linking(Links),
 }
 
 /// The part that is being filled.
@@ -95,7 +98,11 @@ impl Import {
     /// `allowance` is what the buffers of all imports may take on this task, if that is limited.
     pub(super) fn new(order: ImportOrder, allowance: Option<usize>) -> Self {
         let (stamp, draft, unwritten, unsent, written, failure, has_news, has_begun) = Default::default();
-        let (input, next_row) = (Input::Unread, order.rows.start);
+        let next_row = order.rows.start;
+        let input = match &order.from {
+            ImportFrom::Parts(parts) => Input::Linking(Links::new(parts.clone())),
+            _ => Input::Unread,
+        };
         Self {
             order,
             part_bytes: MOST_PART_BYTES.min(allowance.unwrap_or(usize::MAX) / PARTS_IN_ALLOWANCE),
@@ -161,6 +168,7 @@ impl Import {
         let read_rows = match &self.order.from {
             ImportFrom::Checkpoint(recipe) => window_rows(recipe, self.part_bytes),
             ImportFrom::File { .. } => self.rows_in(self.part_bytes),
+            ImportFrom::Parts(_) => return 0,
         };
         let written_rows = self.rows_in((1 + self.most_unwritten) * self.part_bytes);
         (rows.min(read_rows) + rows.min(written_rows)) * self.row_bytes()
@@ -199,8 +207,17 @@ impl Import {
     }
 
     pub(super) fn part_read(&mut self, position: usize, outcome: Result<Piece, ChoreError>) {
-        if let Input::Loading(load) = &mut self.input {
-            load.arrived(position, outcome);
+        match &mut self.input {
+            Input::Loading(load) => load.arrived(position, outcome),
+            _ => self.link_request_ended(Request::Read, position, outcome.err()),
+        }
+    }
+
+    fn link_request_ended(&mut self, request: Request, position: usize, failure: Option<ChoreError>) {
+        if let Input::Linking(links) = &mut self.input {
+            links.note_end(request, position, failure.is_none());
+            self.has_news |= failure.is_none() && request == Request::Link;
+            self.failure = self.failure.take().or(failure);
         }
     }
 
@@ -233,6 +250,9 @@ impl Import {
 
     pub(super) fn part_written(&mut self, first_row: usize, outcome: Result<Part, ChoreError>) {
         match outcome {
+            _ if matches!(self.input, Input::Linking(_)) => {
+                self.link_request_ended(Request::Link, first_row, outcome.err())
+            }
             Ok(part) => {
                 self.unwritten.remove(&first_row);
                 self.written.push(part);
@@ -250,6 +270,7 @@ impl Import {
             || !self.unsent.is_empty()
             || match &self.input {
                 Input::Loading(load) => load.is_ready(),
+                Input::Linking(links) => links.is_ready(),
                 Input::Unread => true,
                 Input::Reading => false,
                 Input::Held { .. } => self.unwritten.len() < self.most_unwritten,
@@ -282,6 +303,12 @@ impl Import {
                 let value = loaded.value();
                 let rows = if value.shape().is_empty() { value.reshaped(&[1]) } else { Ok(value.clone()) };
                 self.input = Input::Held { rows: rows.map_err(invalid)?, is_last: false };
+            }
+            Input::Linking(links) => {
+                let parts = links.advance(job, &self.order.prefix, outputs);
+                return parts.map_or(Poll::Pending, |parts| {
+                    Poll::Ready(Ok(ChoreOutput::Imported { parts, stamp: None }))
+                });
             }
             Input::Unread if let ImportFrom::Checkpoint(recipe) = &self.order.from => {
                 let rows = self.next_source_rows(window_rows(recipe, self.part_bytes));

@@ -3,6 +3,7 @@
 mod chores;
 mod import;
 mod lagging;
+mod links;
 mod load;
 mod reads;
 mod resplit;
@@ -45,6 +46,8 @@ pub enum TaskOutput {
     ShareStore(StoreShare),
     /// Write a piece under this name, and then call [`Task::part_written`].
     WritePart(PartId, String, Piece),
+    /// Give a part this second name, and then call [`Task::part_written`].
+    LinkPart(PartId, String, Part),
     /// Read a part, and then call [`Task::part_read`].
     ReadPart(PartId, Part),
     /// Read rows of a tensor in a file, and then call [`Task::file_read`] with this number. The reads of one warm start
@@ -212,6 +215,12 @@ impl Task {
 
     /// The store has finished with a [`TaskOutput::ReadPart`].
     pub fn part_read(&mut self, id: PartId, outcome: Result<Piece, ChoreError>) {
+        let outcome = outcome.map_err(|error| match error {
+            ChoreError::Missing(why) if !matches!(id, PartId::Verification { .. }) => {
+                ChoreError::Damaged(why)
+            }
+            error => error,
+        });
         let PartId::Upload { read, position } = id else {
             return self.chores.part_read(id, outcome, &mut self.outputs);
         };

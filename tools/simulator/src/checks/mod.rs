@@ -1,4 +1,4 @@
-//! The verdict. All but `leftovers`, `copies` and `places` judge by what clients asked and were told.
+//! The verdict. All but `leftovers`, `copies`, `deltas` and `places` judge by what clients asked and were told.
 //!
 //! A lost log can leave steps that no client saw. Only then is the log itself asked, and only for their order. `causes` also
 //! knows what each fault struck, where the shards were, and when each rollback was made.
@@ -8,6 +8,7 @@ mod atomic;
 pub mod bounded;
 mod causes;
 pub mod copies;
+pub mod deltas;
 mod errors;
 mod evidence;
 mod forks;

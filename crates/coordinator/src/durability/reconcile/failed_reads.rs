@@ -46,7 +46,7 @@ impl FailedReads {
                 if *self.passed_probes.entry(path.into()).or_default() >= MOST_FAILED_READS {
                     self.passed_probes.clear();
                     let why = format!("it cannot be read: {error}. The next leader will try it again");
-                    return Some(Ok(StoreOutput::Unreadable(why)));
+                    return Some(Ok(StoreOutput::Unreadable(why.into())));
                 }
                 let fence = fence_path(cx.ledger.serial.token);
                 self.probe.get_or_insert_with(|| cx.store(None, StoreCall::Get(fence)));

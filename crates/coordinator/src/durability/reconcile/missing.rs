@@ -72,7 +72,7 @@ impl Listing {
     pub fn record(&self, cx: &mut Context, id: WorkspaceId, metadata: &Metadata) {
         let (state, names) = (cx.state(id), names(metadata));
         let damaged = state.saving.damaged();
-        let is_back = |part: &&DamagedPart| self.has(&part.path) && was_only_missing(part);
+        let is_back = |part: &&DamagedPart| self.has(&part.path) && part.is_missing;
         let intact: Vec<_> = damaged.values().filter(is_back).map(|part| part.path.clone()).collect();
         let mut missing: BTreeMap<_, _> = (metadata.needed_parts().chain(first_values(metadata)))
             .take(if self.has_all() { 0 } else { usize::MAX })
@@ -90,9 +90,10 @@ impl Listing {
             variable: names[&variable].into(),
             rows: part.span.clone(),
             reason: reason(cx, &part.path),
+            is_missing: true,
         };
         let missing: Vec<_> = missing.into_values().map(describe).collect();
-        record_damage(cx, id, &missing);
+        record_damaged_parts(cx, id, &missing);
         if !intact.is_empty() {
             cx.edit(id, Edit::Saving(SavingEdit::Intact(intact)));
         }
@@ -100,7 +101,7 @@ impl Listing {
 }
 
 /// Notes in the log that these parts cannot be relied on.
-pub fn record_damage(cx: &mut Context, id: WorkspaceId, parts: &[DamagedPart]) {
+pub fn record_damaged_parts(cx: &mut Context, id: WorkspaceId, parts: &[DamagedPart]) {
     for parts in parts.chunks(PARTS_A_RECORD) {
         cx.edit(id, Edit::Saving(SavingEdit::Damaged(parts.to_vec())));
         cx.out.cut_record();
@@ -116,11 +117,6 @@ pub(in crate::durability) fn first_values(metadata: &Metadata) -> impl Iterator<
 /// What clients are told of a missing part.
 pub(in crate::durability) fn reason(cx: &Context, path: &str) -> String {
     format!("the part {} is missing from the checkpoint store", cx.ledger.file_of(path))
-}
-
-/// Whether a part was absent when an inspection, a scrub or a save looked for it. A listing says nothing of any other damage.
-fn was_only_missing(part: &DamagedPart) -> bool {
-    ["is missing", "is not in the checkpoint store"].iter().any(|words| part.reason.contains(words))
 }
 
 fn names(metadata: &Metadata) -> BTreeMap<VariableId, &str> {

@@ -3,6 +3,8 @@
 //! A step is planned first, so that nothing is copied for variables that have no room. Each shard's future home then
 //! copies that shard's rows. Only when all are durable is the step planned again and its variables created. So a
 //! failure changes nothing, and a variable never needs its source again. A new leader starts the copy afresh.
+//!
+//! A fork changes no row, so its tasks only check the source's parts, and have the store link them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -10,12 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_graph::{Fit, Import, ImportSource, Initializer, Role, Variable};
-use stepwise_ledger::catalog::Declaration;
+use stepwise_ledger::catalog::{Declaration, SavedVariable};
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::manifest::{Serial, initializers_of};
 use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::client::Error;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput, ImportFrom, ImportOrder};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::keeps::Provenance;
 use stepwise_protocol::{ChoreId, Part, WorkspaceId};
 
@@ -36,6 +39,9 @@ const SMALL_RANGES_BYTES: u64 = 4 << 20;
 const UNWANTED_AFTER: Duration = Duration::from_secs(5);
 /// How long a failure stands as the answer, for the other requests that wait for the same step.
 const FAILURE_STANDS: Duration = Duration::from_secs(1);
+
+/// A fork links a variable's parts only if they take no more than this many times its size, so that forks of forks do not pile them up.
+const MOST_LINKED_SIZES: u64 = 3;
 
 /// A workspace's copies, by the step that needs each.
 #[derive(Debug, Default)]
@@ -165,7 +171,7 @@ impl Imports {
         }
         Some(Declaration {
             variable: Variable { init, role, ..variable.clone() },
-            first_value: Some(parts),
+            first_value: Some(parts.into()),
             provenance,
         })
     }
@@ -340,7 +346,31 @@ impl Job {
             saved.map(|(_, it)| &it.declaration.variable).filter(gives_all).map_or(rest, |it| &it.init);
         let (sharding, first, shared) = (variable.sharding(), self.ranges.len(), Arc::new(variable.clone()));
         let runs = fit.row_runs(saved.map_or(usize::MAX, |(_, saved)| saved.rows().end), sharding.rows);
-        for (shard, &task) in (0..).zip(homes) {
+        let mut add_range = |task, rows, first_source_row, from| {
+            let order = ImportOrder {
+                prefix: format!("{folder}{}-", self.ranges.len()),
+                dtype: variable.dtype,
+                shape: variable.shape.clone(),
+                rows,
+                first_source_row,
+                fit: fit.clone(),
+                is_optional: *is_optional,
+                init: init.clone(),
+                from,
+            };
+            let variable = shared.clone();
+            let range = RangeCopy { variable, order, task, attempt: 0, has_begun: false, parts: None };
+            self.bytes = self.bytes.saturating_add(range.bytes());
+            self.ranges.push(range);
+            self.queue(self.ranges.len() - 1);
+        };
+        let linked = saved.and_then(|(_, saved)| parts_to_link(variable, saved));
+        let shares = linked.iter().flat_map(|parts| parts.chunks(parts.len().div_ceil(homes.len()).max(1)));
+        for (parts, &task) in shares.zip(homes) {
+            Probe::ForkLinkedParts.hit();
+            add_range(task, 0..0, 0, ImportFrom::Parts(parts.iter().copied().cloned().collect()));
+        }
+        for (shard, &task) in (0..).zip(homes).filter(|_| linked.is_none()) {
             let own = sharding.range(shard);
             let later = &runs[runs.partition_point(|run| run.to.end < own.start)..];
             for run in later.iter().take_while(|run| run.to.start <= own.end).map(|run| run.within(&own)) {
@@ -354,22 +384,7 @@ impl Job {
                     }
                     _ => continue,
                 };
-                let order = ImportOrder {
-                    prefix: format!("{folder}{}-", self.ranges.len()),
-                    dtype: variable.dtype,
-                    shape: variable.shape.clone(),
-                    rows: run.to,
-                    first_source_row: run.from,
-                    fit: fit.clone(),
-                    is_optional: *is_optional,
-                    init: init.clone(),
-                    from,
-                };
-                let variable = shared.clone();
-                let range = RangeCopy { variable, order, task, attempt: 0, has_begun: false, parts: None };
-                self.bytes = self.bytes.saturating_add(range.bytes());
-                self.ranges.push(range);
-                self.queue(self.ranges.len() - 1);
+                add_range(task, run.to, run.from, from);
             }
         }
         let provenance = match (source, saved) {
@@ -496,6 +511,16 @@ impl Job {
     }
 }
 
+/// The parts that can be a variable's first value as they are, in the order in which they are laid.
+fn parts_to_link<'a>(variable: &Variable, saved: &'a SavedVariable) -> Option<Vec<&'a Part>> {
+    variable.import().filter(|it| {
+        it.is_fork && it.fit == Fit::Exact && saved.declaration.variable.ty() == variable.ty()
+    })?;
+    let parts = saved.parts_for(saved.rows());
+    (parts.iter().map(|part| part.bytes).sum::<u64>() <= MOST_LINKED_SIZES * saved.declaration.dense_bytes())
+        .then_some(parts)
+}
+
 impl Running {
     fn has_room_for(self, range: &RangeCopy) -> bool {
         self.count < RANGES_A_TASK
@@ -505,6 +530,9 @@ impl Running {
 
 impl RangeCopy {
     fn bytes(&self) -> u64 {
+        if let ImportFrom::Parts(parts) = &self.order.from {
+            return parts.iter().map(|part| part.bytes).sum();
+        }
         let row_bytes = self.variable.row_shape().iter().product::<usize>() * self.variable.dtype.size();
         (self.order.rows.len() * row_bytes) as u64
     }

@@ -91,7 +91,7 @@ impl FirstValues {
                     self.inline.write(cx, self.id, (compiled.fingerprint, index), &variable, value)?;
                 variable.init =
                     Initializer::Value(Tensor::zeros(variable.dtype, &[]).expect("a scalar fits"));
-                Ok(Declaration { variable, first_value: Some(parts), provenance: Provenance::Graph })
+                Ok(Declaration { variable, first_value: Some(parts.into()), provenance: Provenance::Graph })
             }
             // Rule: a write never creates its variable, or its values would be there even if it then failed. It sends them
             // again when it is repeated, so nothing is wrong with its program.
@@ -286,7 +286,7 @@ impl FirstValues {
                 let why = "it does not exist, and the cluster no longer has its first value: compile the step again";
                 return Err(Error::Graph(variable.blame(why)));
             }
-            let (init, first_value) = (import.rest.clone(), Some(parts.clone()));
+            let (init, first_value) = (import.rest.clone(), Some(parts.clone().into()));
             return Ok(Declaration {
                 variable: Variable { init, ..variable },
                 first_value,

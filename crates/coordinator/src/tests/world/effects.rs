@@ -261,7 +261,7 @@ impl World {
                 Ok(ChoreOutput::Copied)
             }
             Chore::Verify(part) if self.store.contains_key(&part.path) => Ok(ChoreOutput::Verified),
-            Chore::Verify(part) => Err(ChoreError::Damaged(format!("{} is missing", part.path))),
+            Chore::Verify(part) => Err(ChoreError::Missing(format!("{} is missing", part.path))),
             Chore::Import(order) => {
                 let part = self.write_part(order.prefix + "0", order.rows, 1000);
                 Ok(ChoreOutput::Imported { parts: vec![part], stamp: None })

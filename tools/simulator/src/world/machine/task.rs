@@ -246,6 +246,11 @@ impl TaskProcess {
                     },
                 );
             }
+            TaskOutput::LinkPart(id, path, part) => {
+                env.link_part((self.machine, self.store), path, part, move |part| {
+                    signal(TaskSignal::Written(id, part))
+                })
+            }
             TaskOutput::ReadPart(id, part) => env.read_part((self.machine, self.store), part, move |piece| {
                 signal(TaskSignal::Read(id, piece))
             }),
