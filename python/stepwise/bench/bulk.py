@@ -103,7 +103,7 @@ def _moves(figures: _Figures, site: Site, table: sw.VariableInfo, step: sw.Compi
         figures |= _small_reads(site, table, rate_during)
 
 
-def _second_copy(figures: _Figures, session: sw.Session, like: sw.VariableInfo) -> None:
+def _second_copy(figures: _Figures, session: sw.RemoteSession, like: sw.VariableInfo) -> None:
     """A shard that has two copies is moved to a third machine, so its home streams a new standby."""
     shape = (like.shape[0] // len(like.homes), *like.shape[1:])
     variable = sw.Graph(copies=2).variable("doubled", shape, init=sw.init.uniform(-1, 1, seed=1))
@@ -150,11 +150,11 @@ def _small_reads(site: Site, table: sw.VariableInfo, rate_during: RateDuring) ->
     latencies: list[float] = []
     place, calm, beside = (site.address, site.workspace, site.credentials), 0.0, 0.0
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
-        read = functools.partial(process.submit, _read_for, place, table.name, table.shape[0])
-        read(0.1).result()
+        read = functools.partial(_read_for, place, table.name, table.shape[0])
+        process.submit(read, 0.1).result()
         for _ in range(ROUNDS):
             calm += rate_during(lambda: time.sleep(SPELL_SECONDS))
-            beside += rate_during(lambda: latencies.extend(read(SPELL_SECONDS).result()))
+            beside += rate_during(lambda: latencies.extend(process.submit(read, SPELL_SECONDS).result()))
     return {
         "small_reads_per_second": round(len(latencies) / ROUNDS / SPELL_SECONDS),
         "small_read_p99_ms": round(1e3 * float(np.quantile(latencies, 0.99)), 1),
