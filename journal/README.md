@@ -130,13 +130,13 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The tests that changed for 0.3](tests-that-changed-for-0.3.md)
 - [Replaying a run on 1.2 TB in one process](replaying-terabytes.md)
 - [Files and columns from night to night](files-from-night-to-night.md)
-- [Chaos](chaos.md), and [one harness for every judge](one-harness.md)
+- [Chaos](chaos.md), [one harness for every judge](one-harness.md), and then [one judge](one-judge.md)
 - [Rehearsing upgrades, the image and the units](rehearsing-a-release.md)
 - [A failure that did not come back](a-failure-unseen.md)
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)
 - [An independent check of owners, sparse steps, layered saves and warm starts](mixed-check.md)
 - [Checking large work under faults](checking-large-work.md), and the promises that no recorder checks
-- [Every promise, checked from outside](promise-check-1.md), [a second time](promise-check-2.md), [a third](promise-check-3.md), [a fourth](promise-check-4.md), [a fifth](promise-check-5.md), [a sixth](promise-check-6.md) and [a seventh](promise-check-7.md), and [what the fixes cost](cost-of-the-fixes.md)
+- [Every promise, checked from outside](promise-check-1.md), [a second time](promise-check-2.md), [a third](promise-check-3.md), [a fourth](promise-check-4.md), [a fifth](promise-check-5.md), [a sixth](promise-check-6.md), [a seventh](promise-check-7.md) and [an eighth](promise-check-8.md), and [what the fixes cost](cost-of-the-fixes.md)
 - [The promises, compared with those of 0.2](promises-since-0.2.md)
 - [The last sweep of seeds](last-sweep-of-seeds.md)
 - [What removing the classes of bugs cost](cost-of-removing-the-classes.md)

@@ -16,8 +16,8 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 SLOWEST = (
     *("test_stores", "test_benchmarks", "test_stores_and_links", "test_survivable", "test_saves"),
     *("test_writes", "test_random_graphs", "test_failures", "test_chaos", "test_launcher"),
-    *("test_independent", "test_runbook", "test_cut_links", "test_large_checkpoints", "test_warm_starts"),
-    *("test_irregular", "test_owners", "test_stored", "test_checker", "test_corners"),
+    *("test_tickets", "test_runbook", "test_cut_links", "test_large_checkpoints", "test_warm_starts"),
+    *("test_irregular", "test_owners", "test_clerks", "test_accounts", "test_corners"),
     *("test_vanished_client", "test_dashboard", "test_worker_faults", "test_conformance"),
 )
 

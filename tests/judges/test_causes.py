@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.causes import Causes, Harm, Restore, Rollback, asked_for
+from judge.checks.causes import Causes, Harm, Restore, Rollback, asked_for
 
 GRACE = 45
 

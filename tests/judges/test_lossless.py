@@ -1,20 +1,14 @@
 """A short record loses no step, and each rule sees through a doctored one."""
 
-import json
-
 import pytest
+from judging import broken, copied, pass_a_ceiling, record, rules_of
 
-from independent.lossless.checker import RULES, Checker, check
-from independent.lossless.record import KINDS, record
-from independent.record import load
-from independent.workload import Size
+from judge.workloads.lossless.checker import RULES, Checker
 
 
 @pytest.fixture(scope="module")
 def recorded(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("record")
-    record(folder, Size(shards=4, replicas=4, clients=len(KINDS)), seed=1, seconds=12, machines=8)
-    return load(folder)
+    return record("lossless", tmp_path_factory.mktemp("record"), "--seed 1 --seconds 12")
 
 
 def spoil(rule: str, it: Checker) -> None:
@@ -33,15 +27,14 @@ def spoil(rule: str, it: Checker) -> None:
             it.steps[0]["outcome"] = "Overloaded"
         case "bounded":
             it.steps[0]["end"] += 31
-        case "memory":
-            peak = it.named("memory")[0]["peaks"][0]
-            peak["mib"] = peak["ceiling_mib"] + 1
+        case "errors":
+            it.of("visit")[0]["typed"] = False
         case "quota":
-            it.named("exceed")[0]["outcome"] = "ok"
+            it.of("exceed")[0]["outcome"] = "ok"
         case "resharding":
             it.answered("resharded")[0]["found"][1] += 1
         case "drains":
-            it.answered("drain")[0]["emptied"] = False
+            it.calls.append({**it.steps[0], "op": "drain", "emptied": False})
         case "saved":
             it.answered("restored")[-1]["entries"] += 1
         case "carries_on":
@@ -51,9 +44,10 @@ def spoil(rule: str, it: Checker) -> None:
 
 
 def test_no_step_is_lost_and_every_rule_can_fail(recorded):
-    size, calls = recorded
-    assert check(size, calls)[0] == {}
-    for rule in RULES:
-        doctored = Checker(size, json.loads(json.dumps(calls)))
-        spoil(rule.__name__, doctored)
-        assert list(rule(doctored)), rule.__name__
+    assert broken(recorded) == {}
+    for rule in ["bounded", *(rule.__name__ for rule in RULES)]:
+        spoil(rule, rules_of(doctored := copied(recorded)))
+        assert rule in broken(doctored)
+    pass_a_ceiling(recorded)
+    next(it for it in recorded.site if it["op"] == "drain" and it["must_empty"])["emptied"] = False
+    assert set(broken(recorded)) == {"memory", "drains"}

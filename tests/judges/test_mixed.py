@@ -1,24 +1,17 @@
 """Mixed work keeps every promise under faults, and each rule sees through a doctored record."""
 
-import json
+import dataclasses
 
-import pytest
+from judging import broken, copied, pass_a_ceiling, record
 
-from harness.causes import read_causes
-from independent.mixed.checker import check
-from independent.mixed.record import record
-from independent.record import load
-
-
-@pytest.fixture(scope="module")
-def folder(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("mixed") / "record"
-    kinds = ["blink", "kill_zone", "flip_bits"]
-    record(folder, seed=1, seconds=10, copies=1, placer="flat", kinds=kinds, until_loss=True)
-    return folder
+from judge.record import Record
+from judge.runner import check
+from judge.workloads.mixed.checker import Checker
 
 
-def spoil(rule: str, calls: list[dict]) -> None:
+def spoil(rule: str, it: Record) -> None:
+    calls = it.calls["mixed"]
+
     def succeeded(op: str) -> list[dict]:
         return [call for call in calls if call["op"] == op and call["outcome"] == "ok"]
 
@@ -47,12 +40,11 @@ def spoil(rule: str, calls: list[dict]) -> None:
         case "saved":
             succeeded("export")[-1]["variables"]["table"] = "0"
         case "lossless":
-            succeeded("begin")[0]["copies"] = 2
+            it.options = dataclasses.replace(it.options, copies=2)
         case "serial":
             steps[-1]["fetched"]["losses"] = "0"
         case "memory":
-            peak = succeeded("memory")[0]["peaks"][0]
-            peak["mib"] = peak["ceiling_mib"] + 1
+            pass_a_ceiling(it)
         case "causes":
             succeeded("save")[-1].update(outcome="Unavailable", start=0, end=1)
         case "warm":
@@ -60,21 +52,28 @@ def spoil(rule: str, calls: list[dict]) -> None:
 
 
 # One test, so that parallel workers do not each make a record.
-def test_the_promises_are_kept_and_a_doctored_record_is_caught(folder):
-    calls, causes = load(folder)[1], read_causes(folder)
-    violations, summary = check(calls, causes=causes)
-    assert violations == {}
-    assert (
-        summary["plans_with_owners"].get(True) and summary["rollbacks"] and summary["notes"]["equal export"]
+def test_the_promises_are_kept_and_a_doctored_record_is_caught(tmp_path, monkeypatch):
+    recorded = record(
+        "mixed", tmp_path, "--seed 1 --seconds 10 --only blink,kill_zone,flip_bits --until-loss"
     )
-    rules = ["bounded", "errors", "access", "progress", "losses", "once", "order", "saved", "lossless"]
-    for rule in [*rules, "serial", "warm", "memory", "causes"]:
-        doctored = json.loads(json.dumps(calls))
-        spoil(rule, doctored)
-        assert rule in check(doctored, replay=rule in ("saved", "serial", "warm"), causes=causes)[0]
-    doctored = json.loads(json.dumps(calls))
-    intrusion = next(call for call in doctored if call.get("intrudes"))
+    violations, summary = check(recorded)
+    assert violations == {}
+    own = summary["mixed"]
+    assert own["plans_with_owners"].get(True) and own["rollbacks"] and own["notes"]["equal export"]
+
+    def is_caught(rule: str) -> bool:
+        spoil(rule, doctored := copied(recorded))
+        return rule in broken(doctored)
+
+    for rule in ("saved", "serial", "warm"):
+        assert is_caught(rule), rule
+    # The other rules need no replay, which takes most of the time.
+    monkeypatch.setattr(Checker, "replay", lambda _: None)
+    rules = ["bounded", "errors", "access", "progress", "losses", "once", "order", "lossless"]
+    for rule in [*rules, "memory", "causes"]:
+        assert is_caught(rule), rule
+    intrusion = next(call for call in recorded.calls["mixed"] if call.get("intrudes"))
     intrusion.update(outcome="Denied", message="the workspace 'mixed' does not belong to the user 'local'")
-    assert "access" in check(doctored, replay=False, causes=causes)[0]
-    spared = causes._replace(harms=[harm for harm in causes.harms if harm.kind == "store"])
-    assert any("generation" in it for it in check(calls, replay=False, causes=spared)[0]["causes"])
+    assert "access" in broken(recorded)
+    recorded.site = [it for it in recorded.site if it["op"] != "harm" or it["kind"] == "store"]
+    assert any("accounts for generation" in it for it in broken(recorded)["causes"])

@@ -1,26 +1,23 @@
 """The judge of nights passes a short run, and each of its rules sees through a doctored record."""
 
-import json
-import os
-import subprocess
-import sys
-from pathlib import Path
-
 import pytest
+from judging import broken, made_up, record
 
-from independent.nights.checker import FACTOR, check
+from judge.runner import check
+from judge.workloads.nights.checker import FACTOR
 
-TOOLS = Path(__file__).resolve().parents[2] / "tools"
 MONDAY, TUESDAY = [7, 100, 100], [8, 250, 250]
+LOSS = {"generation": 1, "reason": "a shard"}
+OF_THE_SITE = ("life", "nodes", "procedure", "copied_by_hand", "fault", "erasure")
 WEIGHTS = {"items": 1, "items/keys": 2}
 
 
 def sound_record() -> dict[str, dict]:
     """Monday is named before a backup is taken, and Tuesday after, so only Monday outlasts its return."""
     calls = {
-        "begin": {"op": "begin"},
+        "life": {"op": "life"},
         "monday": {"op": "named_save", "name": "monday", "asked": MONDAY[:2]},
-        "refused": {"op": "named_save", "name": "never", "error": "Unavailable", "maybe": False},
+        "refused": {"op": "named_save", "name": "never", "outcome": "Unavailable", "maybe": False},
         "names": {"op": "names", "names": ["monday"]},
         "export": {"op": "export", "name": "monday", "mark": MONDAY},
         "fork": {"op": "fork", "name": "monday", "variables": ["chain", "table", "total"]},
@@ -28,21 +25,25 @@ def sound_record() -> dict[str, dict]:
         "delta": {"op": "delta", "name": "monday", "since": "monday", "rows": 0, "rows_that_differ": 0},
         "evaluate": {"op": "evaluate", "name": "monday", "mark": MONDAY, "rows": 9, "examples": 9},
         "night": {"op": "night", "trained": [[1], 0], "keys": [3, 3], "got": WEIGHTS, "serial": WEIGHTS},
-        "grow": {"op": "grow", "error": "Unavailable", "maybe": False},
+        "grow": {"op": "grow", "outcome": "Unavailable", "maybe": False},
         "sizes": {"op": "sizes", "old": 48, "rows": [48, 48]},
         "grown": {"op": "grown", "lookups": [5, 5]},
         "warm": {"op": "warm", "got": WEIGHTS, "source": WEIGHTS},
         "loop": {"op": "meddled_loop", "number": 2, "steps": 40, "before": [40, 1, 0], "after": [80, 2, 0]},
-        "told": {"op": "step", "error": "StepsLost", "maybe": False, "losses": [["prod", 1, "a shard"]]},
+        "told": {
+            "op": "step",
+            "outcome": "StepsLost",
+            "maybe": False,
+            "losses": [LOSS | {"workspace": "prod"}],
+        },
         "procedure": {"op": "procedure", "is_done": True},
         "by_hand": {"op": "copied_by_hand", "changed": []},
         "tuesday": {"op": "named_save", "name": "tuesday", "asked": TUESDAY[:2]},
         "pause": {"op": "open"},
-        "erased": {"op": "export", "name": "tuesday", "error": "CheckpointError", "maybe": False},
+        "erased": {"op": "export", "name": "tuesday", "outcome": "CheckpointError", "maybe": False},
         "survivor": {"op": "export", "name": "monday", "mark": MONDAY},
         "leftovers": {"op": "leftovers", "workspaces": []},
-        "finish": {"op": "finish"},
-        "end": {"op": "end", "panics": []},
+        "nodes": {"op": "nodes", "panics": []},
     }
     calls["forked"]["then"] = [7 * FACTOR + 1, 105, 105]
     calls["delta"]["files_that_differ"] = []
@@ -57,8 +58,15 @@ def sound_record() -> dict[str, dict]:
     }
 
 
+def judged(entries: dict[str, dict]) -> list[str]:
+    calls, site = [], []
+    for entry in entries.values():
+        (site if entry["op"] in OF_THE_SITE else calls).append({"outcome": "ok"} | entry)
+    return list(broken(made_up("nights", calls, site)))
+
+
 def test_a_sound_record_passes():
-    assert check(list(sound_record().values()))[0] == {}
+    assert judged(sound_record()) == []
 
 
 @pytest.mark.parametrize(
@@ -66,9 +74,9 @@ def test_a_sound_record_passes():
     [
         ("names", "names", {"names": []}),
         ("names", "export", {"mark": TUESDAY}),
-        ("names", "export", {"error": "CheckpointError", "maybe": False}),
+        ("names", "export", {"outcome": "CheckpointError", "maybe": False}),
         ("no_other_names", "names", {"names": ["monday", "never"]}),
-        ("names_outlast_backups", "survivor", {"error": "CheckpointError", "maybe": False}),
+        ("names_outlast_backups", "survivor", {"outcome": "CheckpointError", "maybe": False}),
         ("names_outlast_backups", "survivor", {"mark": TUESDAY}),
         ("names_outlast_backups", "erasure", {"start": 18.6}),
         ("whole_states", "export", {"mark": [7, 100, 99]}),
@@ -99,27 +107,24 @@ def test_a_sound_record_passes():
         ("copy_by_hand_is_left_alone", "by_hand", {"changed": ["fences/7"]}),
         ("procedures_work", "procedure", {"is_done": False}),
         ("losses_have_causes", "fault", {"may_lose": []}),
-        ("errors", "told", {"losses": [["evaluation-1", 1, "a shard"]]}),
-        ("errors", "pause", {"error": "KeyConflict", "maybe": False}),
+        ("errors", "told", {"losses": [LOSS | {"workspace": "evaluation-1"}]}),
+        ("errors", "pause", {"outcome": "KeyConflict", "maybe": False}),
         ("bounded", "names", {"start": -28}),
-        ("calls_end", "finish", {"client": "another"}),
+        ("complete", "life", {"outcome": None}),
         ("work_resumes", "fault", {"resumed": False}),
-        ("nodes_live", "end", {"panics": ["master-0"]}),
+        ("nodes_live", "nodes", {"panics": ["master-0"]}),
     ],
 )
 def test_a_doctored_record_breaks_its_rule(rule, call, change):
-    record = sound_record()
-    record[call] |= change
-    assert list(check(list(record.values()))[0]) == [rule]
+    entries = sound_record()
+    entries[call] |= change
+    assert judged(entries) == [rule]
 
 
 def test_a_short_run_keeps_the_promises(tmp_path):
-    command = [sys.executable, "-m", "independent.nights", "run", tmp_path / "run", "--seconds", "0"]
-    command += ["--faults", "kill_holder", "give_notice", "put_back", "put_back_onto_itself"]
-    done = subprocess.run(
-        command, env=os.environ | {"PYTHONPATH": str(TOOLS)}, capture_output=True, text=True
-    )
-    assert done.returncode == 0, done.stdout + done.stderr
-    cases = json.loads(done.stdout.splitlines()[-1])["cases"]
+    flags = "--seconds 0 --only kill_holder,give_notice,put_back,put_back_onto_itself"
+    violations, summary = check(record("nights", tmp_path, flags))
+    assert violations == {}
+    cases = summary["cases"]
     assert {"names", "names_outlast_backups", "forks", "deltas", "evaluations"} <= set(cases)
     assert {"each_row_once", "keyed_tables", "loops_tell_of_lost_writes"} <= set(cases)

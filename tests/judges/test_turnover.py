@@ -1,8 +1,7 @@
 """Each rule of the turnover judge sees through a doctored record."""
 
 import pytest
-
-from independent.turnover.checker import check
+from judging import broken, made_up
 
 
 def sound_record() -> list[dict]:
@@ -24,11 +23,17 @@ def sound_record() -> list[dict]:
     ]
     common = {"subject": "ranker/marks", "outcome": "ok"}
     calls = [{**common, "id": at, "start": at, "end": at + 0.5, **call} for at, call in enumerate(calls)]
-    return [*calls, {"op": "fault", "kind": "lose_log", "start": 8.6, "end": 8.9}]
+    fault = {"op": "fault", "kind": "lose_log", "unsettled": True, "outcome": "ok"}
+    return [*calls, {**fault, "start": 8.6, "end": 8.9}]
+
+
+def judged(entries: list[dict]) -> list[str]:
+    calls, site = ([it for it in entries if ("subject" in it) == has] for has in (True, False))
+    return list(broken(made_up("turnover", calls, site)))
 
 
 def test_a_sound_record_passes():
-    assert check(sound_record())[0] == {}
+    assert judged(sound_record()) == []
 
 
 @pytest.mark.parametrize(
@@ -44,6 +49,7 @@ def test_a_sound_record_passes():
         ("bounded", 5, {"end": 36}),
         ("errors", 9, {"outcome": "Denied"}),
         ("causes", 9, {"outcome": "CheckpointError"}),
+        ("causes", 12, {"start": -30, "healed": -20}),
         ("causes", 12, {"start": 10, "end": 11}),
         ("causes", 12, {"start": -30, "end": -20}),
     ],
@@ -51,11 +57,18 @@ def test_a_sound_record_passes():
 def test_a_doctored_record_breaks_its_rule(rule, at, change):
     calls = sound_record()
     calls[at] |= change
-    assert list(check(calls)[0]) == [rule]
+    assert judged(calls) == [rule]
 
 
-@pytest.mark.parametrize(("backed_up_at", "broken"), [(1.9, []), (2.6, ["saved"])])
-def test_a_backup_excuses_only_the_saves_that_followed_it(backed_up_at, broken):
+@pytest.mark.parametrize(("backed_up_at", "rules"), [(1.9, []), (2.6, ["saved"])])
+def test_a_backup_excuses_only_the_saves_that_followed_it(backed_up_at, rules):
     calls = sound_record()
     calls[4]["seen"] = "0x0"
-    assert list(check([*calls, {"op": "erase", "start": backed_up_at, "until": 2.9}])[0]) == broken
+    assert judged([*calls, {"op": "erasure", "is_stopped": True, "start": backed_up_at, "end": 2.9}]) == rules
+    assert judged([*calls, {"op": "erasure", "is_stopped": False, "start": 1.9, "end": 2.9}]) == ["saved"]
+
+
+def test_a_workspace_that_cannot_be_used_in_the_end_is_caught():
+    calls = sound_record()
+    del calls[11]
+    assert judged(calls) == ["carries_on"]

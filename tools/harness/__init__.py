@@ -5,8 +5,7 @@
 - `folders` looks into a store or a disk while the cluster changes it.
 - `seaweed` is a real S3 server, and a `gate` can stand in front of it.
 - `threads` keeps clients at work while a block runs.
-- `report` prints a verdict.
+- `memory` measures every process, and gives it a ceiling.
 
-The judges are `chaos` and the five in `independent`. Each has its own clients, its own schedule of faults and
-its own checker, so that a mistake in one is not a mistake in all.
+The tests use these, and so does the `judge`.
 """

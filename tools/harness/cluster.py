@@ -122,9 +122,10 @@ class Access:
         return folder
 
     def session(
-        self, workspace: str, run: str | None = None, user: str = USER, owner: str | None = None
+        self, workspace: str, run: str | None = None, user: str = USER, owner: str | None = None, **more: Any
     ) -> sw.RemoteSession:
-        return sw.connect(self.address, workspace, run, owner=owner, credentials=self.credentials_of(user))
+        credentials = self.credentials_of(user)
+        return sw.connect(self.address, workspace, run, owner=owner, credentials=credentials, **more)
 
     def allow(self, **allowance: Any) -> None:
         sw.allow(self.address, credentials=self.node_credentials, **allowance)

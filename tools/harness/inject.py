@@ -1,7 +1,7 @@
 """Everything that can be done to a cluster.
 
 Each function strikes at once, and returns the function that heals. Faults may overlap, so both must expect to
-find any node dead or frozen. Which faults strike, where and for how long, is each judge's own schedule.
+find any node dead or frozen. Which faults strike, where and for how long, is up to a schedule.
 """
 
 from __future__ import annotations
@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
-from harness.cluster import Node
+from harness.cluster import Cluster, Node
 from harness.gate import Gate
 from harness.network import Impairment, Link, Routed
 from stepwise._local import executable
@@ -94,6 +94,13 @@ def swap_disks(backups: Mapping[Node, Path | None]) -> Heal:
         shutil.rmtree(master.data, ignore_errors=True)
         if backup:
             shutil.copytree(backup, master.data)
+    return heal
+
+
+def stop_and_lose_log(cluster: Cluster) -> Heal:
+    """Kills every node. They come back with nothing but the store."""
+    heal = kill(cluster.nodes)
+    swap_disks(dict.fromkeys(cluster.masters))
     return heal
 
 

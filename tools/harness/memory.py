@@ -1,15 +1,12 @@
-"""A ceiling on the memory of every process of a cluster, for the checks that have hostile users."""
+"""A ceiling on the memory of every process of a cluster."""
 
 import contextlib
 import os
 import re
-import threading
-from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
-from harness.cluster import Cluster, Node
-from harness.threads import at_work
+from harness.cluster import Node
 
 TASK_MIB = 512
 """The limit that these checks give their tasks."""
@@ -38,27 +35,3 @@ def peaks(nodes: list[Node]) -> Iterator[tuple[Node, str, int]]:
             node = groups.get(group := os.getpgid(pid))
             if node and (kib := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())):
                 yield node, "master" if node.data else "agent" if pid == group else "task", int(kib[1]) >> 10
-
-
-@contextlib.contextmanager
-def watching(cluster: Cluster, report: Callable[[list[dict]], object]) -> Iterator[None]:
-    """As the block ends, reports the peak and the ceiling of each role on each node."""
-    most = Counter[tuple[Node, str]]()
-
-    def measure() -> None:
-        for node, role, mib in peaks(cluster.nodes):
-            most[node, role] = max(most[node, role], mib)
-
-    def watch(_: None, stop: threading.Event) -> None:
-        while not stop.wait(0.5):
-            measure()
-
-    with at_work([None], watch):
-        yield
-    measure()
-    report(
-        [
-            {"node": node.name, "role": role, "mib": mib, "ceiling_mib": ceiling_mib(node, role)}
-            for (node, role), mib in most.items()
-        ]
-    )

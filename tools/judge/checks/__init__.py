@@ -1,0 +1,1 @@
+"""The rules that workloads share. They need no cluster, but only a record."""

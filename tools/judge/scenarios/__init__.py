@@ -1,0 +1,41 @@
+"""Scripted faults, with findings of their own: hostile users, zones, a second cluster, long work and more.
+
+Each starts its own cluster. In most, `chains` and any other workloads of the run are at work all the while.
+"""
+
+from . import (
+    catalog,
+    datasets,
+    half_faults,
+    hostile,
+    hosts,
+    imported,
+    large_models,
+    long_work,
+    loops,
+    meaning,
+    operations,
+    outputs,
+    room,
+    stores,
+    transfers,
+)
+
+MODULES = (
+    catalog,
+    datasets,
+    half_faults,
+    hostile,
+    hosts,
+    imported,
+    large_models,
+    long_work,
+    loops,
+    meaning,
+    operations,
+    outputs,
+    room,
+    stores,
+    transfers,
+)
+SCENARIOS = {scenario.__name__: scenario for module in MODULES for scenario in module.SCENARIOS}

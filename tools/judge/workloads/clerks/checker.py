@@ -1,0 +1,149 @@
+"""Holds the clerks' record to the promises. Each rule takes one clerk's calls, and yields what breaks it."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from judge.checks.rules import Rules
+
+from .workload import Oracle
+
+ANY_CALL = {"ok", "Unavailable", "OutcomeUnknown", "StepsLost"}
+ALSO = {
+    "exceed": {"PlacementError"},
+    "knock": {"Denied"},
+    **{op: {"CheckpointError"} for op in ("share", "allow", "drop workspace")},
+    **{op: {"CheckpointError", "SaveUnfinished"} for op in ("save", "shelf")},
+}
+LOOKS = ("audit", "exceed", "return", "shelf", "namesake", "knock")
+
+Calls = list[dict]
+
+
+def did(call: dict, *ops: str) -> bool:
+    return call["op"] in ops and call.get("outcome") == "ok"
+
+
+def errors(calls: Calls) -> Iterator:
+    yield from (it for it in calls if it.get("outcome", "ok") not in ANY_CALL | ALSO.get(it["op"], set()))
+
+
+def serial(calls: Calls) -> Iterator:
+    """The table is what the steps in the history make of it."""
+    oracle = Oracle()
+    for call in calls:
+        if did(call, "audit") and call["is_still"] and oracle.table_after(call["keys"]) != call["table"]:
+            yield call
+
+
+def steps_stand(calls: Calls) -> Iterator:
+    """A saved step stays for good, and any other until its run is told of a loss or goes back."""
+    saved, unsaved = set(), set()
+    for call in calls:
+        if did(call, "step"):
+            unsaved.add(call["key"])
+        elif did(call, "save"):
+            saved |= unsaved
+        elif call["op"] == "restore" or call.get("outcome") == "StepsLost":
+            unsaved = set()
+        elif did(call, "audit") and (missing := (saved | unsaved) - set(call["keys"])):
+            yield missing, call
+
+
+def restores_stand(calls: Calls) -> Iterator:
+    """What a confirmed restore undid never comes back, and the restore stays on record."""
+    unsaved, undone, generations = set(), set(), set()
+    for call in calls:
+        if did(call, "step"):
+            unsaved.add(call["key"])
+        elif did(call, "save"):
+            unsaved = set()
+        elif did(call, "restore"):
+            undone |= unsaved
+            generations.add(call["generation"])
+        elif did(call, "audit") and (undone & set(call["keys"]) or generations - set(call["generations"])):
+            yield call
+
+
+def quotas_stand(calls: Calls) -> Iterator:
+    quota = float("inf")
+    for call in calls:
+        if did(call, "allow"):
+            quota = call["quota"]
+        elif did(call, "exceed") and call["bytes"] > quota:
+            yield call
+
+
+def idle_runs_are_told(calls: Calls) -> Iterator:
+    opened, behind = set(), set()
+    for call in calls:
+        if did(call, "open"):
+            opened.add(call["run"])
+        elif did(call, "restore"):
+            behind |= opened
+        elif did(call, "return") and call["run"] in behind:
+            yield call
+
+
+def variables_stand(calls: Calls) -> Iterator:
+    """A variable stays made or dropped: for good once saved, and otherwise until a loss is told."""
+    exists, saved = {}, {}
+    for call in calls:
+        if call["op"] in ("make", "drop"):
+            exists.pop(call["variable"], None)
+            saved.pop(call["variable"], None)
+        if did(call, "make", "drop"):
+            exists[call["variable"]] = call["op"] == "make"
+        if did(call, "shelf") and any((name in call["names"]) != it for name, it in exists.items()):
+            yield call
+        if did(call, "save", "shelf"):
+            saved = dict(exists)
+        if call.get("outcome") == "StepsLost":
+            exists = dict(saved)
+
+
+def drops_stand(calls: Calls) -> Iterator:
+    sent, dropped = set(), set()
+    for call in calls:
+        if call["op"] == "step":
+            sent.add(call["key"])
+        elif did(call, "drop workspace"):
+            dropped |= sent
+        elif did(call, "namesake") and dropped & set(call["keys"]):
+            yield call
+
+
+def guests_stay_out(calls: Calls) -> Iterator:
+    is_shut = True
+    for call in calls:
+        if call["op"] == "share":
+            is_shut = did(call, "share") and not call["users"]
+        elif call["op"] == "knock" and is_shut and call.get("outcome") in ("ok", "StepsLost"):
+            yield call
+
+
+RULES = (
+    errors,
+    serial,
+    steps_stand,
+    restores_stand,
+    quotas_stand,
+    idle_runs_are_told,
+    variables_stand,
+    drops_stand,
+    guests_stay_out,
+)
+
+
+class Checker(Rules):
+    def run(self) -> None:
+        self.bounded(self.calls)
+        self.errors_have_harms(self.calls)
+        clerks = defaultdict(list)
+        for call in self.calls:
+            clerks[call["client"]].append(call)
+        for rule in RULES:
+            for evidence in (it for own in clerks.values() for it in rule(own)):
+                self.flag(rule.__name__, evidence)
+        for op in LOOKS:
+            is_answered = any(it.get("outcome") != "Unavailable" for it in self.of(op))
+            self.require("complete", is_answered, f"no {op} was answered")

@@ -1,0 +1,173 @@
+"""Holds a record to the promises. Each rule yields what breaks it."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import accumulate, pairwise
+
+import numpy as np
+
+from judge.checks.fault_log import FaultLog
+from judge.checks.rules import BOUND_SECONDS, Rules
+from judge.options import Options
+from judge.workloads.job import Size, digest
+
+from .workload import Oracle, diary_entry, diary_rows, examples
+
+PASSING = ("Unavailable", "OutcomeUnknown")
+SPANS = ("drain", "visit", "sight", "mended", "restore")
+"""Not single calls, so no bound applies."""
+
+
+class Checker(Rules):
+    def __init__(self, options: Options, calls: list[dict], faults: FaultLog) -> None:
+        super().__init__(options, calls, faults)
+        self.size = Size.of(options)
+        for fetched in (call["fetched"] for call in calls if "gaps" in call.get("fetched", ())):
+            fetched["ids"] = list(accumulate(fetched.pop("gaps")))
+        self.steps = sorted(self.answered("step"), key=lambda call: call["step"])
+        self.writes = [call for call in self.steps if call["kind"] == "write"]
+        self.examples = examples(self.size, all(call["from_files"] for call in self.of("source")))
+
+    def run(self) -> None:
+        self.bounded(it for it in self.calls if it["op"] not in SPANS or "end" not in it)
+        for rule in RULES:
+            for evidence in rule(self):
+                self.flag(rule.__name__, evidence)
+
+    def no_step_lost(self) -> Iterator:
+        for call in self.calls:
+            is_loss = call.get("outcome") == "StepsLost" or call.get("all")
+            if is_loss and call["client"] not in ("neighbour", "keeper"):
+                yield call
+
+    def serial(self) -> Iterator:
+        """By `result.step`, with slow readers at their numbers, and nothing else applied."""
+        oracle = Oracle(self.size)
+        for call in self.steps:
+            if (wanted := getattr(oracle, call["kind"])(call)) != call["fetched"]:
+                yield call, wanted
+                return
+        yield from (call for call in self.answered("read") if call["value"] != oracle.book.tolist())
+
+    def once(self) -> Iterator:
+        """History has the steps that were answered, each once, and none that was cancelled."""
+        answered = [[call["step"], call["key"]] for call in self.steps]
+        for call in self.answered("history"):
+            if call["history"] != answered:
+                yield set(map(tuple, call["history"])) ^ set(map(tuple, answered))
+        yield from (pair for pair in pairwise(answered) if pair[0][0] == pair[1][0])
+
+    def order(self) -> Iterator:
+        """The order agrees with real time, and with the order in which each session sent its steps."""
+        sent = {call["key"]: call["start"] for call in reversed(self.of("step"))}
+        saves = [{**call, "step": call["step"] + 0.5} for call in self.answered("save")]
+        latest_start, latest_sent = 0, {}
+        for call in sorted(self.steps + saves, key=lambda call: call["step"]):
+            start = sent.get(call.get("key"), call["start"])
+            if call["end"] < latest_start or start < latest_sent.get(call["client"], 0):
+                yield call
+            if call["op"] == "step":
+                latest_start, latest_sent[call["client"]] = max(latest_start, start), start
+
+    def each_example_once(self) -> Iterator:
+        total = self.examples
+        length = -(-total // (2 * self.size.replicas))
+        for first in range(0, len(self.writes) - length + 1, length):
+            ids = [it for call in self.writes[first : first + length] for it in call["fetched"]["ids"]]
+            if sorted(ids) != list(range(total)):
+                yield f"epoch {first // length}"
+
+    def blameless(self) -> Iterator:
+        """The first user sees an error only for a step that it cancelled, or while a node is down."""
+        for call in self.calls:
+            outcome = call.get("outcome", "ok")
+            if call["client"] == "neighbour" or outcome == "ok":
+                continue
+            if call["client"] == "keeper" and outcome == "StepsLost":
+                continue
+            excused = outcome in PASSING and self.faults.during(call)
+            if not excused and not (outcome == "Cancelled" and call.get("cancel")):
+                yield call
+
+    def errors(self) -> Iterator:
+        yield from (call for call in self.calls if not call.get("typed", True))
+
+    def quota(self) -> Iterator:
+        yield from (it for it in self.of("exceed") if it.get("outcome") not in ("PlacementError", *PASSING))
+
+    def resharding(self) -> Iterator:
+        yield from (call for call in self.answered("resharded") if call["found"] != call["wanted"])
+
+    def drains(self) -> Iterator:
+        yield from (call for call in self.answered("drain") if not call["emptied"])
+
+    def saved(self) -> Iterator:
+        """A checkpoint holds what was written before it, and nothing later."""
+        diary, entries = np.zeros(diary_rows(self.size), np.int64), 0
+        for call in self.answered("restored"):
+            while entries < call["entries"]:
+                entries += 1
+                diary[diary_entry(self.size, entries)] = entries
+            if call["digest"] != digest(diary):
+                yield call
+
+    def carries_on(self) -> Iterator:
+        """Losing one machine is a pause: writes go on without it, and its copies are made again."""
+        (working,) = [it for it in self.faults.of("life") if it["name"] == "faults"] or [{}]
+        times = [working[edge] for edge in ("start", "end") if edge in working]
+        for before, after in pairwise(sorted(times + [call["end"] for call in self.writes])):
+            if after - before > BOUND_SECONDS:
+                yield f"no write committed for {after - before:.1f} s from {before:.1f}"
+        yield from (call for call in self.answered("mended") if not call["whole"])
+
+    def complete(self) -> Iterator:
+        """A record that lacks these would pass other rules for want of anything to judge."""
+        for op in ("step", "history", "losses", "read", "reshard"):
+            if not self.answered(op):
+                yield f"no {op} was answered"
+
+    def seen_from_outside(self) -> dict:
+        sights = [call for call in self.answered("sight") if call["client"] == "watcher"]
+        # To a new leader, every machine is down until it has called.
+        steady = [(a, b) for a, b in pairwise(sights) if a["leader"] == b["leader"]]
+        lost = [it for a, b in steady for it in a["holders"] if it in b["down"]]
+        changes = len(sights) - 1 - len(steady)
+        return {"holders_lost": lost, "leader_changes": changes} if sights else {}
+
+    def summary(self) -> dict:
+        """Enough to see that each rule had something to judge."""
+        single = [call for call in self.calls if call["op"] not in SPANS and "end" in call]
+        ends = sorted(call["end"] for call in self.writes)
+        slow = [call for call in self.steps if call["kind"] != "write"]
+        overtaken = Counter(
+            call["kind"]
+            for call in slow
+            if sum(call["start"] < it["start"] and it["end"] < call["end"] for it in self.writes) > 2
+        )
+        return {
+            "steps": Counter(call["kind"] for call in self.steps),
+            "overtaken": overtaken,
+            "epochs": sum(len(call["fetched"]["ids"]) for call in self.writes) // self.examples,
+            "cancelled_too_late": sum(call["cancel"] for call in self.steps),
+            **{op: len(self.answered(op)) for op in ("save", "restored", "drain", "resharded")},
+            **self.seen_from_outside(),
+            "errors": Counter(f"{it['op']} {it['outcome']}" for it in single if it["outcome"] != "ok"),
+            "longest_pause": round(max((b - a for a, b in pairwise(ends)), default=0), 1),
+        }
+
+
+RULES = (
+    Checker.no_step_lost,
+    Checker.serial,
+    Checker.once,
+    Checker.order,
+    Checker.each_example_once,
+    Checker.blameless,
+    Checker.errors,
+    Checker.quota,
+    Checker.resharding,
+    Checker.drains,
+    Checker.saved,
+    Checker.carries_on,
+    Checker.complete,
+)

@@ -1,0 +1,196 @@
+"""Holds a record of nights to the promises."""
+
+from collections import defaultdict
+
+from judge.checks.fault_log import FaultLog, overlap
+from judge.checks.rules import Rules
+from judge.options import Options
+from judge.record import by_end, is_ok
+
+LOOPS_KEPT = 7
+PRIME, FACTOR = 2**31 - 1, 48_271
+BOUNDED = ("step", "save", "named_save", "keep", "release", "names", "restore", "acknowledge", "sizes")
+LOADING = ("restore", "restored", "fork", "forked", "export", "delta", "evaluate", "keep")
+FOR_A_FAULT = ("Unavailable", "Overloaded", "OutcomeUnknown", "SaveUnfinished", "StepsLost", "ResultExpired")
+ABSENT, ANY = "absent", "any"
+"""What a name may stand for, beside a state: nothing that loads, or whatever a step in doubt left."""
+
+
+def is_refused(call: dict) -> bool:
+    return not is_ok(call) and not call["maybe"]
+
+
+def is_about_a_name(call: dict) -> bool:
+    """Whether it failed to load a named checkpoint. An export calls one that it cannot find a bad request."""
+    errors = ["CheckpointError"] + ["InvalidRequest"] * (call["op"] in ("export", "delta"))
+    return call["op"] in LOADING and bool(call["name"]) and call["outcome"] in errors
+
+
+def is_asked_for(reason: str) -> bool:
+    return reason.endswith("was restored")
+
+
+class Checker(Rules):
+    def __init__(self, options: Options, calls: list[dict], faults: FaultLog) -> None:
+        super().__init__(options, calls, faults)
+        self.erasures, self.during = faults.erasures, faults.during
+
+    def run(self) -> None:
+        self.bounded(self.of(*BOUNDED))
+        self.calls = by_end(self.calls)
+        for rules in (self.leftovers, self.errors, self.states, self.loops, self.growth):
+            rules()
+        for workspace in {it["workspace"] for it in self.of("named_save")}:
+            self.names(workspace)
+        for workspace in {it["workspace"] for it in self.of("meddled_loop")}:
+            self.ends_of_loops(workspace)
+
+    def may_be_erased(self, call: dict, only_stopped: bool = False) -> bool:
+        """Whether a backup that lacks some of this call's month, or of the call itself, was put back."""
+        span = call | {"start": call.get("month") or call["start"]}
+        erasures = [it for it in self.erasures if it["is_stopped"] or not only_stopped]
+        return self.faults.meets(span, erasures)
+
+    def is_newer_than_a_backup(self, call: dict) -> bool:
+        """Whether a backup went back that was taken before the first night of the call's month had ended."""
+        first = self.of("night", workspace=call["workspace"])[0]
+        return any(it["start"] < first["end"] and first["start"] < it["end"] + 30 for it in self.erasures)
+
+    def leftovers(self) -> None:
+        for it in self.of("leftovers"):
+            # A backup may bring one back.
+            has_gone_back = any(erasure["end"] < it["end"] for erasure in self.erasures)
+            self.require("evaluations_leave_nothing", not it["workspaces"] or has_gone_back, it)
+
+    def errors(self) -> None:
+        """Each error and each rollback has a cause. A client's own crash is no error."""
+        heard = set()
+        for call in (it for it in self.calls if it["outcome"] not in ("ok", "Crash")):
+            self.require("errors", self.has_cause(call), call)
+            for loss in call.get("losses", ()):
+                workspace, generation, reason = loss["workspace"], loss["generation"], loss["reason"]
+                is_news = call["client"].startswith("keeper") and (workspace, generation) not in heard
+                if is_news and not is_asked_for(reason):
+                    heard.add((workspace, generation))
+                    may_lose = self.faults.may_lose(call, call["copies"])
+                    self.require("losses_have_causes", may_lose, call)
+
+    def has_cause(self, call: dict) -> bool:
+        if call["outcome"] == "StepsLost":
+            return all(it["workspace"] in (call["workspace"], call.get("fork")) for it in call["losses"]) or (
+                call["op"] == "warm"
+            )
+        if call["outcome"] in FOR_A_FAULT:
+            return any(fault["kind"] != "nothing" for fault in self.during(call))
+        if is_about_a_name(call):
+            return True  # The rules for names judge it.
+        if call["outcome"] == "CheckpointError":
+            # A fault that holds up a named save or a growth may end it.
+            is_held_up = call["op"] in ("named_save", "grow") and self.has_cause(
+                call | {"outcome": "Unavailable"}
+            )
+            return is_held_up or self.faults.meets(call, self.faults.away) or self.may_be_erased(call)
+        return self.may_be_erased(call, only_stopped=True)
+
+    def names(self, workspace: str) -> None:
+        """Follows what each name may stand for, through the calls of the workspace's one keeper."""
+        meanings: dict[str, set] = defaultdict(lambda: {ABSENT})
+        for call in (it for it in self.calls if it.get("workspace") == workspace):
+            op, name = call["op"], call.get("name")
+            if is_about_a_name(call):
+                needed = [call["source"]] if op == "keep" else [name, call.get("since", name)]
+                is_lacking = any(ABSENT in meanings[it] for it in needed)
+                # Nothing can be loaded from a store that is away, or from a life that has been cleaned away.
+                self.require(
+                    self.rule_for(call),
+                    is_lacking or self.faults.meets(call, self.faults.away + self.erasures),
+                    call,
+                )
+            if op in ("named_save", "keep", "release"):
+                self.rename(call, meanings)
+            elif op == "names" and is_ok(call):
+                for name in {*meanings, *call["names"]}:
+                    rule, is_listed = self.rule_for(call), name in call["names"]
+                    holds = meanings[name] - {ABSENT} if is_listed else ABSENT in meanings[name]
+                    self.require(rule if not is_listed else "no_other_names", holds, call | {"name": name})
+            if name and "mark" in call:
+                rule = {"forked": "forks", "evaluate": "evaluations"}.get(op, self.rule_for(call))
+                self.require(rule, {tuple(call["mark"][:2]), ANY} & meanings[name], call)
+
+    def rule_for(self, call: dict) -> str:
+        return "names_outlast_backups" if any(it["end"] < call["end"] for it in self.erasures) else "names"
+
+    def rename(self, call: dict, meanings: dict[str, set]) -> None:
+        name = call["name"]
+        if call["op"] == "named_save":
+            new = {tuple(call["asked"]) if call.get("asked") else ANY}
+        else:
+            new = {ABSENT} if call["op"] == "release" else meanings[call["source"]]
+        if not is_refused(call):
+            is_erased = any(overlap(call, it) for it in self.erasures)
+            old = meanings[name] if is_erased or not is_ok(call) else set()
+            meanings[name] = new | old | ({ABSENT} if is_erased else set())
+
+    def states(self) -> None:
+        for call in (it for it in self.calls if "mark" in it):
+            rule = "evaluations" if call["op"] == "evaluate" else "whole_states"
+            self.require(rule, len(call["mark"]) == 3 and call["mark"][1] == call["mark"][2], call)
+        for call in self.answered("evaluate"):
+            self.require("evaluations", call["examples"] == call["rows"], call)
+        for call in self.answered("evaluate_in_loop"):
+            self.require("evaluations", len(call["ages"]) == 1, call)
+        for call in self.answered("fork"):
+            self.require("forks", call["variables"] == ["chain", "table", "total"], call)
+        for call in self.answered("forked"):
+            chain, total = (
+                (call["mark"][0] * FACTOR + call["token"]) % PRIME,
+                call["mark"][1] + call["digest"],
+            )
+            self.require("forks", call["then"] == [chain, total, total], call)
+        for call in self.answered("delta"):
+            is_exact = call["rows"] == call["rows_that_differ"] and not call["files_that_differ"]
+            self.require("deltas", is_exact, call)
+
+    def loops(self) -> None:
+        for call in self.answered("night"):
+            is_erased = self.may_be_erased(call, only_stopped=True)
+            # A stop and a backup may take back a night that had ended, and nothing else may.
+            fewest = [[0], [0, 1], [1]] if is_erased else [[1]]
+            self.require("each_row_once", call["trained"][0] in fewest, call)
+            self.require("each_row_once", is_erased or not call["trained"][1], call)
+            self.require("keyed_tables", call["keys"][0] == call["keys"][1], call)
+            if call["serial"] and not is_erased:
+                self.require("keyed_tables", call["got"] == call["serial"], call)
+        for call in self.of("abandoned"):
+            self.require("work_resumes", self.may_be_erased(call), call)
+        for call in self.answered("warm"):
+            if not self.may_be_erased(call, only_stopped=True):
+                self.require("warm_starts", call["got"] == call["source"], call)
+        for call in self.answered("meddled_loop"):
+            self.require("loops_refuse_changes", call.get("own_write") == "InvalidRequest", call)
+            self.require("loops_refuse_changes", call["after"][2] == 0, call)
+            self.require("each_batch_once", call["after"][0] == call["before"][0] + call["steps"], call)
+            if call.get("is_written"):
+                self.require("loops_tell_of_lost_writes", call["after"][1] == call["number"], call)
+
+    def ends_of_loops(self, workspace: str) -> None:
+        loops = self.of("meddled_loop", workspace=workspace)
+        for at, call in enumerate(loops):
+            recent = loops[max(0, at + 1 - LOOPS_KEPT) : at + 1]
+            if "ends" in call and not self.may_be_erased(call | {"start": recent[0]["start"]}):
+                due = {it["last"] for it in recent if "last" in it}
+                self.require("ends_of_loops_stay", due <= set(call["ends"]), call)
+
+    def growth(self) -> None:
+        last: dict[str, dict] = {}
+        for call in self.of("grow", "sizes", "grown"):
+            if call["op"] == "grown" and not self.may_be_erased(call, only_stopped=True):
+                self.require("growth", len(set(call["lookups"])) == 1, call)
+            elif call["op"] == "sizes" and is_ok(call):
+                has_table = all(call["rows"]) or self.is_newer_than_a_backup(call)
+                self.require("growth", has_table and len(set(call["rows"])) == 1, call)
+                before = last.get(call["workspace"], {"op": None})
+                if before["op"] == "grow" and is_refused(before):
+                    self.require("refused_growth_changes_nothing", call["rows"][0] == call["old"], before)
+            if call["op"] == "grow" or is_ok(call):
+                last[call["workspace"]] = call
