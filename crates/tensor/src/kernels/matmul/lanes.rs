@@ -34,6 +34,12 @@ pub(super) trait Lanes: Copy {
     unsafe fn times_plus(self, factor: Self, addend: Self) -> Self;
     /// The lanes of both, taken in turn.
     unsafe fn interleave(self, other: Self) -> [Self; 2];
+    /// Transposes a square of vectors, if the set has a quicker way than by [`Self::interleave`]. Each pointer comes with the stride of
+    /// its rows, and must be valid for the square.
+    #[inline(always)]
+    unsafe fn try_transpose(_to: (*mut Self::Element, usize), _from: (*const Self::Element, usize)) -> bool {
+        false
+    }
 }
 
 /// How many elements a matrix product works on at once, where it has no vector instructions of its own.
@@ -108,7 +114,7 @@ mod x86 {
         (
             $vector:ty = [$element:ty; $width:literal], $splat:ident, $add:ident, $max:ident, $fma:ident, $load:ident, $store:ident,
             |$pointer:ident, $count:ident, $value:ident| $load_part:expr, $store_part:expr,
-            |$a:ident, $b:ident| $interleave:expr
+            |$a:ident, $b:ident| $interleave:expr $(, $extra:item)?
         ) => {
             impl Lanes for $vector {
                 type Element = $element;
@@ -176,6 +182,8 @@ mod x86 {
                     // SAFETY: the caller vouches for the instruction set.
                     unsafe { $interleave }
                 }
+
+                $($extra)?
             }
         };
     }
@@ -199,6 +207,42 @@ mod x86 {
         |a, b| {
             let (low, high) = (_mm256_unpacklo_ps(a, b), _mm256_unpackhi_ps(a, b));
             [_mm256_permute2f128_ps::<0x20>(low, high), _mm256_permute2f128_ps::<0x31>(low, high)]
+        },
+        /// Loads put the halves in place, which leaves a third of the shuffles.
+        #[inline(always)]
+        #[allow(
+            clippy::needless_range_loop,
+            reason = "constant indices are what keep the square in registers"
+        )]
+        unsafe fn try_transpose(
+            (to, to_stride): (*mut f32, usize),
+            (from, stride): (*const f32, usize),
+        ) -> bool {
+            for left in [0, 4] {
+                // SAFETY: the caller vouches for the instruction set and for both squares.
+                unsafe {
+                    let mut rows = [_mm256_setzero_ps(); 4];
+                    for row in 0..4 {
+                        rows[row] = _mm256_loadu2_m128(
+                            from.add((row + 4) * stride + left),
+                            from.add(row * stride + left),
+                        );
+                    }
+                    for _ in 0..2 {
+                        let [a, b, c, d] = rows;
+                        rows = [
+                            _mm256_unpacklo_ps(a, c),
+                            _mm256_unpackhi_ps(a, c),
+                            _mm256_unpacklo_ps(b, d),
+                            _mm256_unpackhi_ps(b, d),
+                        ];
+                    }
+                    for row in 0..4 {
+                        _mm256_storeu_ps(to.add((left + row) * to_stride), rows[row]);
+                    }
+                }
+            }
+            true
         }
     );
     lanes!(

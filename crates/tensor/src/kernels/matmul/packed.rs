@@ -15,6 +15,8 @@ use crate::rows::prefetch_far;
 const BLOCK_BYTES: usize = 512 << 10;
 /// How many rows of a transposed left factor are packed at once. Every tile's height divides it, and so does every vector's width.
 const STRIP_ROWS: usize = 48;
+/// The height of a whole tile.
+const TILE_ROWS: usize = 6;
 /// How many rows ahead of its copying a matrix is fetched.
 const PACKED_ROWS_AHEAD: usize = 12;
 /// The longest summed axis that is packed at once, which is a leaf of its tree.
@@ -41,6 +43,8 @@ struct Block<T> {
     depth: usize,
     columns: usize,
     chains: Chains,
+    /// What its tiles prefetch of the left factor.
+    ahead: Ahead,
 }
 
 /// Writes or adds `a × b`, densely.
@@ -79,7 +83,9 @@ pub(super) unsafe fn product<V: Lanes>(
                 };
                 let mut row = 0;
                 while row < a.shape()[0] {
+                    let turns = b.shape()[1].div_ceil(panel) * depth / STEPS_A_TURN;
                     let block = Block {
+                        ahead: ahead_of(a, row, turns),
                         a: first.add(row * a_strides[0]),
                         a_strides,
                         b: panels.as_ptr(),
@@ -90,7 +96,7 @@ pub(super) unsafe fn product<V: Lanes>(
                         chains,
                     };
                     row += match a.shape()[0] - row {
-                        6.. => across::<V, 6>(block, panel),
+                        TILE_ROWS.. => across::<V, TILE_ROWS>(block, panel),
                         4.. => across::<V, 4>(block, panel),
                         2.. => across::<V, 2>(block, panel),
                         _ => across::<V, 1>(block, panel),
@@ -98,6 +104,26 @@ pub(super) unsafe fn product<V: Lanes>(
                 }
             }
         }
+    }
+}
+
+/// What the tiles at this row of a strip prefetch in their so many `turns`.
+#[inline(always)]
+fn ahead_of<T: Number>(strip: Matrix<'_, T>, row: usize, turns: usize) -> Ahead {
+    let (depth, share) = (strip.shape()[1], row / TILE_ROWS);
+    match strip.at(row + TILE_ROWS, 0) {
+        (next_rows, [stride, 1]) => {
+            Ahead::over(next_rows, if stride == depth { TILE_ROWS * depth } else { 0 }, turns)
+        }
+        // Each row of tiles takes a share of the lines that the next strip will be packed from.
+        (_, [_, stride]) => Ahead {
+            next: strip
+                .at(STRIP_ROWS, share % STEPS_A_TURN)
+                .0
+                .wrapping_byte_add(share / STEPS_A_TURN * 64)
+                .cast(),
+            stride: STEPS_A_TURN * stride * size_of::<T>(),
+        },
     }
 }
 
@@ -150,12 +176,7 @@ unsafe fn pack<V: Lanes>(panels: &mut [V::Element], x: Matrix<'_, V::Element>, w
 /// As for [`tile`], for all the block's panels.
 #[inline(always)]
 unsafe fn across<V: Lanes, const ROWS: usize>(block: Block<V::Element>, panel: usize) -> usize {
-    let length = if block.a_strides == [block.depth, 1] { ROWS * block.depth } else { 0 };
-    let ahead = &mut Ahead::over(
-        block.a.wrapping_add(length),
-        length,
-        block.columns.div_ceil(panel) * block.depth / STEPS_A_TURN,
-    );
+    let ahead = &mut { block.ahead };
     for left in (0..block.columns).step_by(panel) {
         // SAFETY: the panel is within the block.
         unsafe {
@@ -168,6 +189,10 @@ unsafe fn across<V: Lanes, const ROWS: usize>(block: Block<V::Element>, panel: u
                 _ => tile::<V, ROWS, 1>(one, panel, ahead),
             }
         }
+        // The first panel has prefetched all of its share of a transposed factor.
+        if block.a_strides[1] != 1 {
+            ahead.stride = 0;
+        }
     }
     ROWS
 }
@@ -178,7 +203,7 @@ unsafe fn across<V: Lanes, const ROWS: usize>(block: Block<V::Element>, panel: u
 /// valid for `ROWS` rows.
 #[inline(always)]
 unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
-    Block { a, a_strides, b, output, output_stride, depth, columns, chains }: Block<V::Element>,
+    Block { a, a_strides, b, output, output_stride, depth, columns, chains, .. }: Block<V::Element>,
     panel: usize,
     ahead: &mut Ahead,
 ) {

@@ -128,11 +128,13 @@ unsafe fn transpose_square<V: Lanes>(
 ) {
     // SAFETY: as the caller promises.
     unsafe {
+        (0..V::WIDTH).for_each(|row| prefetch_far(from.wrapping_add((V::WIDTH + row) * from_stride)));
+        if [rows, columns] == [V::WIDTH; 2] && V::try_transpose((to, to_stride), (from, from_stride)) {
+            return;
+        }
         let mut square = [V::splat(V::Element::ZERO); MAX_WIDTH];
         for row in 0..V::WIDTH {
-            let start = from.add(row.min(rows - 1) * from_stride);
-            prefetch_far(start.wrapping_add(V::WIDTH * from_stride));
-            square[row] = V::load(start, columns);
+            square[row] = V::load(from.add(row.min(rows - 1) * from_stride), columns);
         }
         // Each perfect shuffle moves one bit of the position from the row to the column.
         for _ in 0..V::WIDTH.ilog2() {
