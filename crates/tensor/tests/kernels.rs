@@ -295,3 +295,22 @@ fn any_range_of_a_stream_can_be_made_alone() {
 fn the_generator_is_splitmix64() {
     assert_eq!([hash(0), hash(0x9e37_79b9_7f4a_7c15)], [0xe220_a839_7b1d_cdaf, 0x6e78_9e6a_a1b9_65f4]);
 }
+
+#[test]
+fn each_element_of_a_long_gelu_has_the_bits_that_it_has_alone_whichever_input_is_overwritten() {
+    let fresh = |seed: u64| uniform(seed, DType::F32, &[777], -6.0, 6.0);
+    let (x, grad) = (fresh(1), fresh(2));
+    for (&form, isa) in kernels::GeluForm::ALL.iter().flat_map(|form| Isa::ALL.map(|isa| (form, isa))) {
+        isa.limit_this_thread();
+        let value = |mut x: Tensor, _: Tensor| kernels::gelu(form, &mut x).unwrap();
+        let gradient =
+            |mut x: Tensor, mut grad: Tensor| kernels::gelu_gradient(form, &mut x, &mut grad).unwrap();
+        for kernel in [&value as &dyn Fn(_, _) -> _, &gradient] {
+            let alone = (0..x.len()).map(|at| kernel(x.slice_rows(at..at + 1), grad.slice_rows(at..at + 1)));
+            let expected = kernels::concat(&Vec::from_iter(alone), 0).unwrap();
+            for (x, grad) in [(x.clone(), grad.clone()), (fresh(1), grad.clone()), (x.clone(), fresh(2))] {
+                assert_eq!(kernel(x, grad), expected, "{form:?} {isa:?}");
+            }
+        }
+    }
+}

@@ -154,9 +154,19 @@ const LN_ERFC_TERMS: [f64; 8] = [
 
 #[inline(always)]
 pub(super) fn erf(x: f32) -> f32 {
+    erf_given(x, exp(erf_exponent(x)))
+}
+
+#[inline(always)]
+pub(super) fn erf_exponent(x: f32) -> f32 {
+    polynomial(clamp(x.abs() - 1.0, 0.0, 3.0), &LN_ERFC_TERMS)
+}
+
+/// [`erf`], given `exp` of [`erf_exponent`].
+#[inline(always)]
+pub(super) fn erf_given(x: f32, power: f32) -> f32 {
     let near = x.mul_add(polynomial(x * x, &ERF_TERMS), x);
-    let far = 1.0 - exp(polynomial(clamp(x.abs() - 1.0, 0.0, 3.0), &LN_ERFC_TERMS));
-    choose(x.abs() < 1.0, near, far.copysign(x))
+    choose(x.abs() < 1.0, near, (1.0 - power).copysign(x))
 }
 
 /// A Chebyshev fit of `erf(x) / x - 1` in powers of `x²`, up to 1.
