@@ -139,6 +139,8 @@ class Trainer:
 
 
 def train(trainer: Trainer, rank: int, options: argparse.Namespace) -> None:
+    # A fork must make its pool of threads again, and autograd's own threads would race to do that.
+    torch.set_num_threads(1)
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, [cores[rank % len(cores)]])
     if options.compile:
