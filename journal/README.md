@@ -8,7 +8,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Building graphs](graph-building.md), and what a control edge means
 - [The same bits from every kernel](deterministic-kernels.md), and [matrix products](matrix-products.md)
 - [Every kernel against NumPy](kernels-against-numpy.md)
-- [Packed products and fused layers](packed-products-and-fused-layers.md)
+- [Packed products and fused layers](packed-products-and-fused-layers.md), and [kernels with AVX2 on shared cores](kernels-on-shared-cores.md)
 - [Sums that do not depend on the sharding](whole-sharded-variables.md)
 - [Control flow and cancelling](control-flow.md)
 - [A batch as a function of its position](data-order.md)
