@@ -185,9 +185,11 @@ impl StoredLayer {
     }
 
     pub fn resolve(&self, resolver: &mut Resolver) -> Result<Arc<Layer>, Flaw> {
-        self.index.as_ref().map_or_else(|| self.load(), |place| resolver.resolve(place)).map(Arc::new)
+        let layer = self.index.as_ref().map_or_else(|| self.load(), |place| resolver.resolve(place))?;
+        layer.is_well_formed().then(|| Arc::new(layer)).ok_or("the ranges of a layer overlap".into())
     }
 
+    /// Its parts may overlap, since a first value has this form in an index.
     pub fn load(&self) -> Result<Layer, Flaw> {
         let load_range = |&(start, end, is_dense)| Rewrite { rows: start..end, is_dense };
         let load_part = |&(ref name, start, end, bytes, checksum): &(String, _, _, _, _)| Part {
@@ -196,13 +198,12 @@ impl StoredLayer {
             bytes,
             checksum,
         };
-        let layer = Layer {
+        Ok(Layer {
             serial: self.serial.parse()?,
             rewritten: self.rewritten.iter().map(load_range).collect(),
             parts: self.parts.iter().map(load_part).collect(),
             since: None,
-        };
-        layer.is_well_formed().then_some(layer).ok_or("the ranges of a layer overlap".into())
+        })
     }
 }
 

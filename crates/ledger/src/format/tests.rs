@@ -255,6 +255,25 @@ fn a_manifest_and_its_index_match_their_golden_files() {
 }
 
 #[test]
+fn a_first_value_with_layers_is_read_from_a_manifest_and_from_an_index() {
+    let (mut metadata, mut indexes) = (metadata(), Indexes::default());
+    let entry = metadata.catalog.values_mut().find(|it| it.declaration.first_value.is_some()).unwrap();
+    Arc::make_mut(&mut entry.declaration).first_value =
+        Some(vec![part("under", 0..6), part("over", 1..3)].into());
+    assert_golden(
+        "manifest-of-a-fork",
+        encode_manifest(&metadata, metadata.committed),
+        decode_manifest,
+        metadata.clone(),
+    );
+    let lists = indexes.follow(&metadata);
+    indexes.add(serial(2, 4), &lists);
+    let index = (manifest::index_path(&metadata.folder, serial(2, 4)), encode_index(&lists));
+    let manifest = encode_manifest_with(&metadata, metadata.committed, &indexes);
+    assert_eq!(Manifest::parse(&manifest).unwrap().decode([index].into()).unwrap().whole(), Ok(metadata));
+}
+
+#[test]
 fn what_version_3_wrote_is_still_read() {
     let read = |kind: &str, version: u32| std::fs::read(golden_path(kind, version)).unwrap();
     let mut expected = Metadata { drops: VariableDrops::default(), ..metadata() };
