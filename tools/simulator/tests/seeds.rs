@@ -274,8 +274,8 @@ fn the_promises_hold_among_uploads_and_imports() {
 
 #[test]
 fn a_store_that_is_put_back_from_a_backup_is_mended() {
-    let summary = kept_promises(Backups.cases((0..240).chain([273, 356, 359])));
-    assert!(summary.faults > 600 && summary.rollbacks >= 180, "{summary:?}");
+    let summary = kept_promises(Backups.cases(0..720));
+    assert!(summary.faults > 1_800 && summary.rollbacks >= 540, "{summary:?}");
     for probe in [Probe::FellBackToBackup, Probe::BackupWasPutBack, Probe::StoreWentBack] {
         assert_reached(&summary, probe);
     }
