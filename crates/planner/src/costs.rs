@@ -9,12 +9,12 @@ use stepwise_tensor::Shape;
 
 use crate::EarlierTasks;
 
-/// What a step loses to one machine whose unsteadiness is 1, which is that of a host that steals 38% of its time.
-const STALL_SECONDS: f64 = 1.2e-3;
+/// What a step loses to one machine of one core whose host steals 38% of its time. It loses less to one of several cores.
+const STALL_SECONDS: f64 = 4e-3;
 /// The wait for the latest machine grows as this power of the sum of their unsteadiness.
 const LATENESS_POWER: f64 = 0.6;
 /// A machine whose host steals nothing is taken to be this unsteady, or less so on a network of under a millisecond.
-const LEAST_UNSTEADINESS: f64 = 0.1;
+const LEAST_UNSTEADINESS: f64 = 0.04;
 /// A forecast takes no host to steal more than this share of a machine's time.
 const MOST_STOLEN_SHARE: f64 = 0.85;
 /// So many bytes cost a virtual machine's link as much processor time as an empty frame does.
@@ -223,12 +223,15 @@ impl Costs {
         odds + odds * odds + LEAST_UNSTEADINESS * (self.frame_latency_seconds / 1e-3).min(1.0)
     }
 
-    /// What the chain loses to the latest of these machines.
-    pub(crate) fn lateness(&self, machines: &BTreeSet<MachineId>) -> f64 {
-        if !self.has_late_machines() || machines.len() < 2 {
+    /// What the chain loses to the latest of these machines. One that has more than its share of their frames counts for more.
+    pub(crate) fn lateness(&self, frames: &BTreeMap<MachineId, f64>) -> f64 {
+        let (Some(cores), true) = (self.machine_cores, self.has_late_machines() && frames.len() > 1) else {
             return 0.0;
-        }
-        STALL_SECONDS * machines.iter().map(|&it| self.unsteadiness(it)).sum::<f64>().powf(LATENESS_POWER)
+        };
+        let mean = frames.values().sum::<f64>() / frames.len() as f64;
+        let weighted =
+            frames.iter().map(|(&machine, own)| self.unsteadiness(machine) * (own / mean).max(1.0));
+        STALL_SECONDS / f64::from(cores) * weighted.sum::<f64>().powf(LATENESS_POWER)
     }
 
     /// From end to end, between a task and its agent. The bytes stay where they are, in shared memory.

@@ -39,7 +39,7 @@ use draft::Drafter;
 pub use earlier::EarlierTasks;
 pub use memory_limit::MemoryLimit;
 pub use patch::{Change, Patch, patch};
-pub use place::{MissingCopy, crowded_share, place_copies, place_shards, standby_beside};
+pub use place::{MissingCopy, crowded_share, place_copies, place_shards, standby_beside, unsteady_holders};
 pub use plan::Plan;
 pub use precedent::Precedent;
 pub use predict::{Calibration, Forecast, Model, Observation, Overheads, Spent, Timing, quantile};
@@ -56,10 +56,15 @@ pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let links = links::Links::new(request.cluster);
     let cluster = links.island(request.cluster, request.homes);
     let flow = flow::Flow::new(request.step, costs);
-    let placer = if let Placer::CostWith(_) = request.placer { Placer::Cost } else { request.placer };
+    let placer =
+        if let Placer::CostWith(_) | Placer::Wide = request.placer { Placer::Cost } else { request.placer };
     let drafter = Drafter::new(request, &flow, &cluster, &links);
+    let shunned = match request.placer {
+        Placer::Cost => place::shunned_holders(&flow, &cluster, request.homes),
+        _ => Default::default(),
+    };
     let search = |placer, is_cautious| {
-        drafter.plan(place::place(&flow, &cluster, request.homes, placer, is_cautious)?, None)
+        drafter.plan(place::place(&flow, &cluster, request.homes, &shunned, placer, is_cautious)?, None)
     };
     // The search knows only roughly what memory a placement takes. If its choice does not fit, a simpler one still may.
     let mut simpler = [Placer::Greedy, Placer::RoundRobin].into_iter().filter(|_| placer == Placer::Cost);

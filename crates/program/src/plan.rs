@@ -25,8 +25,10 @@ pub enum Placer {
     RoundRobin,
     /// Replicas, operations and shards anywhere that is allowed, drawn from a seed. For tests.
     Random(u64),
-    /// As [`Placer::Cost`], but with this exchange wherever the step allows it. Kept for comparison.
+    /// As [`Placer::Wide`], but with this exchange wherever the step allows it. Kept for comparison.
     CostWith(ExchangeForm),
+    /// As [`Placer::Cost`], but replicas and shards are spread over all the machines, even if fewer would be quicker.
+    Wide,
 }
 
 /// How replicas get the variables that they train, and give back their gradients.

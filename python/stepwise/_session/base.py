@@ -41,7 +41,7 @@ from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 from stepwise.keyed import KeyedEmbedding
 
 EXCHANGES = ("direct", "striped", "flat", "nested")
-PLACERS = ("cost", "greedy", "round_robin", *EXCHANGES)
+PLACERS = ("cost", "wide", "greedy", "round_robin", *EXCHANGES)
 
 T = TypeVar("T")
 S = TypeVar("S", bound="Session")
@@ -92,9 +92,9 @@ class Session(ABC):
         """Plans a step, and creates any of its variables that the workspace lacks.
 
         `fetch` is a dict of tensors, a list of them or just one. `feed` lists intermediate tensors that will
-        always be fed. `placer` may also be `"greedy"` or `"round_robin"`, which are kept for comparison.
-        So are `"direct"`, `"striped"`, `"flat"` and `"nested"`, which place as `"cost"` does but fix the
-        form of exchange.
+        always be fed. With `placer="wide"`, replicas and new shards are spread over all the machines, even if
+        fewer would be quicker. `"direct"`, `"striped"`, `"flat"` and `"nested"` do that too, and fix the form
+        of exchange. They are kept for comparison, as are `"greedy"` and `"round_robin"`.
 
         After `OutcomeUnknown` the variables may have been made, so compile it again.
         """

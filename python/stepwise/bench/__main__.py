@@ -94,6 +94,11 @@ def parser() -> argparse.ArgumentParser:
         choices=["cost", "greedy", "round_robin", "hand", "direct", "striped", "flat", "nested"],
         help="default %(default)s; hand is for irregular",
     )
+    add(
+        "--fewer-machines",
+        action="store_true",
+        help="let the planner leave out machines that would slow larkspur or its variations",
+    )
     add("--users", type=COUNT, metavar="N", help="in the crowd, or clients in the swarm; default %(default)s")
     add("--hostile", action="store_true", help="add users to the crowd who attack the cluster in nine ways")
     add("--attacks", nargs="+", choices=ATTACKS, metavar="NAME", help="only these of them: %(choices)s")

@@ -34,6 +34,7 @@ class Meter:
         echoed = ("in_flight", "placer", "input", "shard_mb", "hot", "seed", "copies", "delay")
         return {
             "benchmark": options.label,
+            "fewer_machines": options.fewer_machines,
             **speed(record, self._opened),
             "seconds_to_ready": round(self._opened - site.began, 3),
             "core_ms_per_step": None,

@@ -50,6 +50,7 @@ class Options:
     family: str = "layered"
     seed: int = 1
     placer: str = "cost"
+    fewer_machines: bool = False
     users: int = 60
     hostile: bool = False
     attacks: list[str] | None = None
@@ -93,6 +94,13 @@ class Options:
     def label(self) -> str:
         """What its figures are reported as. A delay makes another job."""
         return f"{self.name} --delay {self.delay}" if self.delay else self.name
+
+    @property
+    def placer_in_use(self) -> str:
+        """The one that steps are compiled with. The main job and its variations use every task."""
+        # A hand placement is in the graph, and leaves the placer only the optimizer and a few operations.
+        placer = "cost" if self.placer == "hand" else self.placer
+        return "wide" if placer == "cost" and self.name in DELAYED and not self.fewer_machines else placer
 
     @property
     def copy_count(self) -> int:

@@ -63,12 +63,10 @@ def parse_key(key: str) -> tuple[int, int]:
 
 def train(site: Site, clients: Sequence[Client]) -> Record:
     """Compiles every client's step, and then runs them all at once for as long as the options say."""
-    # A hand placement is in the graph, and leaves the placer only the optimizer and the last few operations.
-    placer = "cost" if site.options.placer == "hand" else site.options.placer
     with contextlib.ExitStack() as stack:
         sessions = [stack.enter_context(site.open_session()) for _ in clients]
         steps = [
-            session.compile(fetch=client.fetch, updates=client.updates, placer=placer)
+            session.compile(fetch=client.fetch, updates=client.updates, placer=site.options.placer_in_use)
             for session, client in zip(sessions, clients, strict=True)
         ]
         feeders = stack.enter_context(ThreadPoolExecutor(FEED_THREADS))

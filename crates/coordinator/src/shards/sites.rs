@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::{Constraint, TaskKind};
 use stepwise_ledger::catalog::Entry;
 use stepwise_ledger::workspace::Metadata;
-use stepwise_planner::{MissingCopy, standby_beside};
+use stepwise_planner::{MissingCopy, standby_beside, unsteady_holders};
 use stepwise_program::TaskId;
 use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 
@@ -108,8 +108,10 @@ impl<'a> Sites<'a> {
     pub fn hosts(self, newcomers: &BTreeSet<TaskId>) -> BTreeMap<TaskId, Host> {
         let cx = self.cx;
         let mut hosts = cx.hosts();
+        let unsteady = unsteady_holders(&hosts, &cx.costs(None));
         hosts.tasks.retain(|task| {
             task.spec.kind == TaskKind::Parameter
+                && !unsteady.contains(&task.id.machine)
                 && !task.spare
                 && cx.is_good_host(task.id)
                 && !cx.health.is_evacuated(task.id.machine)

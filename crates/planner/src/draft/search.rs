@@ -55,7 +55,7 @@ impl Drafter<'_> {
         let possible = placed.ownable.forms();
         let form = match (precedent.map(|it| it.choices), self.request.placer) {
             (Some(choices), _) if possible.contains(&choices.form) => return Some(vec![choices]),
-            (None, Placer::Cost) => return None,
+            (None, Placer::Cost | Placer::Wide) => return None,
             (None, Placer::CostWith(form)) if possible.contains(&form) => form,
             (None, Placer::CostWith(ExchangeForm::Flat | ExchangeForm::Nested)) => {
                 possible[possible.len() - 1]
@@ -69,7 +69,8 @@ impl Drafter<'_> {
     /// The placement on ever more machines, each with the exchanges that are worth drafting.
     fn candidates(&self, placed: Placed) -> Vec<(Vec<Choices>, Placed)> {
         let pack = |placement: &Placement| placement.packed(self.flow, self.cluster);
-        let packed = std::iter::successors(pack(&placed.placement), pack).map(|placement| Placed {
+        let first = Some(&placed.placement).filter(|_| self.request.placer == Placer::Cost).and_then(pack);
+        let packed = std::iter::successors(first, pack).map(|placement| Placed {
             ownable: Ownable::find(self.flow, &placement),
             placement,
             standbys: placed.standbys.clone(),

@@ -352,7 +352,7 @@ impl<'l, 'a> Builder<'l, 'a> {
                 self.arrive(*machine, lanes);
                 continue;
             }
-            let relays = ends.relays(&sources, target);
+            let relays = ends.relays(&sources, target, self.lowering.flow.costs);
             let rest = Ends { sources: relays.len(), holders: set.len() };
             let parts = if rest.need_relays() { rest.sets() } else { rest.holders };
             self.level_toward(&lanes, relays, &Vec::from_iter(even_parts(set, parts)));

@@ -57,13 +57,19 @@ impl Ends {
 
     /// The positions of each group's sources, and its relay for one set. The sources are aligned subtrees of replicas, each given
     /// by its first replica and its machine.
-    pub fn relays(self, sources: &[(u32, MachineId)], set: usize) -> Vec<(Range<usize>, MachineId)> {
+    pub fn relays(
+        self,
+        sources: &[(u32, MachineId)],
+        set: usize,
+        costs: &Costs,
+    ) -> Vec<(Range<usize>, MachineId)> {
         let leaves = Vec::from_iter(sources.iter().map(|source| source.0));
         let relay = |group: Range<usize>| {
             let mut seen = BTreeSet::new();
-            // From the end, since the first machines of a group are the inner nodes of the trees of sums.
+            // The steadiest first, or else from the end, since the first machines of a group are the inner nodes of the trees of sums.
             let machines = sources[group.clone()].iter().rev().map(|source| source.1);
-            let machines = Vec::from_iter(machines.filter(|&machine| seen.insert(machine)));
+            let mut machines = Vec::from_iter(machines.filter(|&machine| seen.insert(machine)));
+            machines.sort_by_key(|&machine| costs.unsteadiness(machine).to_bits());
             (group, machines[set % machines.len()])
         };
         let groups = self.sources.div_ceil(self.radix());

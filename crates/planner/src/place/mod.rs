@@ -11,8 +11,10 @@ mod room;
 mod shards;
 mod singles;
 mod tables;
+mod unsteady;
 mod variables;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(crate) use constraints::Anchor;
@@ -28,6 +30,8 @@ use singles::Setting;
 use stepwise_graph::{GraphError, Origin};
 use stepwise_program::{Homes, MachineId, Placer, TaskId};
 pub use tables::crowded_share;
+pub(crate) use unsteady::shunned_holders;
+pub use unsteady::unsteady_holders;
 
 use crate::Cluster;
 use crate::flow::Flow;
@@ -52,6 +56,7 @@ pub(crate) fn place(
     flow: &Flow,
     cluster: &Cluster,
     homes: &[Option<Homes>],
+    shunned: &BTreeSet<MachineId>,
     placer: Placer,
     is_cautious: bool,
 ) -> Result<Placement, GraphError> {
@@ -61,6 +66,7 @@ pub(crate) fn place(
     }
     let mut room = Room::new(cluster, Rng::of(placer));
     room.avoid(flow.costs);
+    room.shun_holders(shunned);
     let mut constraints = Constraints::resolve(flow, cluster)?;
     let affinity = affinity::Affinity::find(flow);
     let drifters = if placer == Placer::Cost {

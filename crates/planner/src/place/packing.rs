@@ -3,7 +3,7 @@
 //! A step waits for the latest of all its machines, and each machine sends a whole gradient of every dense variable. So light
 //! replicas on many machines can be slower than on some of them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -34,7 +34,7 @@ impl Placement {
 
     /// The seconds that the replicas take on an average machine, and those that a step loses to late machines.
     fn work_and_stalls(&self, flow: &Flow) -> f64 {
-        let mut machines = BTreeSet::from_iter(self.homes.iter().flatten().map(|home| home.machine));
+        let mut machines = BTreeMap::from_iter(self.homes.iter().flatten().map(|home| (home.machine, 1.0)));
         let mut seconds = 0.0;
         for (id, spread) in flow.nodes().filter_map(|(id, _)| Some((id, self.spreads[id.index()].as_ref()?)))
         {
@@ -42,7 +42,7 @@ impl Placement {
                 Vec::from_iter(spread.chunk_by(|a, b| a.machine == b.machine).map(|it| it[0].machine));
             seconds += (flow.seconds(id) + flow.costs.instruction_seconds) * spread.len() as f64
                 / hosts.len() as f64;
-            machines.extend(hosts);
+            machines.extend(hosts.into_iter().map(|host| (host, 1.0)));
         }
         seconds / flow.costs.machine_cores.map_or(1.0, f64::from)
             + flow.costs.lateness(&machines) / f64::from(flow.overlap)

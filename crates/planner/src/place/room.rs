@@ -1,8 +1,10 @@
 //! The tasks, and what is left of them as a plan takes its share.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashMap;
 use stepwise_graph::TaskKind;
-use stepwise_program::TaskId;
+use stepwise_program::{MachineId, TaskId};
 
 use super::Rng;
 use super::constraints::Allowed;
@@ -18,6 +20,8 @@ pub(super) struct Room<'a> {
     pub rng: Option<Rng>,
     /// Whether each is on a slow machine, or too small for the batch.
     is_last_resort: Vec<bool>,
+    /// That of each one's machine.
+    pub unsteadiness: Vec<f64>,
     positions: FxHashMap<TaskId, usize>,
 }
 
@@ -30,6 +34,7 @@ impl<'a> Room<'a> {
             busy: vec![0.0; tasks.len()],
             rng,
             is_last_resort: vec![false; tasks.len()],
+            unsteadiness: vec![0.0; tasks.len()],
             positions: tasks.iter().enumerate().map(|(position, task)| (task.id, position)).collect(),
         }
     }
@@ -38,6 +43,15 @@ impl<'a> Room<'a> {
     pub fn avoid(&mut self, costs: &Costs) {
         let is_avoided = |id: TaskId| costs.lag(id.machine) > 0.0 || costs.cramped.contains(&id);
         self.is_last_resort = self.cluster.tasks.iter().map(|task| is_avoided(task.id)).collect();
+        self.unsteadiness =
+            self.cluster.tasks.iter().map(|task| costs.unsteadiness(task.id.machine)).collect();
+    }
+
+    /// Makes these machines' parameter tasks a last resort too.
+    pub fn shun_holders(&mut self, machines: &BTreeSet<MachineId>) {
+        for (task, is_last_resort) in self.cluster.tasks.iter().zip(&mut self.is_last_resort) {
+            *is_last_resort |= task.spec.kind == TaskKind::Parameter && machines.contains(&task.id.machine);
+        }
     }
 
     pub fn position(&self, id: TaskId) -> Option<usize> {

@@ -88,7 +88,10 @@ fn choose(
     let entry = |room: &mut Room, task: usize, taken: u64| {
         let luck = room.rng.as_mut().map_or(0, |rng| rng.below(1 << 20));
         let fits = (taken + 1).saturating_mul(bytes) <= room.free_bytes[task];
-        fits.then(|| Reverse((luck, held[task] + taken, room.fullness(task).to_bits(), task, taken)))
+        // Shards beyond one for each task go round the machines.
+        let turn = if held[task] + taken > 0 { room.id(task).index } else { 0 };
+        let rank = (room.fullness(task).to_bits(), turn, room.unsteadiness[task].to_bits());
+        fits.then(|| Reverse((luck, held[task] + taken, rank, task, taken)))
     };
     let mut best: BinaryHeap<_> = tasks.iter().filter_map(|&task| entry(room, task, 0)).collect();
     let mut chosen = Vec::with_capacity(count);

@@ -202,7 +202,7 @@ fn lost_shards_are_spread_over_survivors_and_followed_by_their_state() {
     let kept: Vec<_> = before.iter().map(|&home| (home.machine != MachineId(1)).then_some(home)).collect();
     let table = &step.graph.variables()[0];
     let after = place_shards(table, &kept, None, &cluster).unwrap();
-    assert_eq!(after, [0, 1, 0, 1, 4, 5].map(|shard| before[shard]));
+    assert_eq!(after, [0, 1, 0, 4, 4, 5].map(|shard| before[shard]));
     let beside = [0, 1, 5, 5, 4, 5].map(|shard| before[shard]);
     assert_eq!(place_shards(table, &kept, Some(&beside), &cluster).unwrap(), beside);
 }

@@ -403,7 +403,9 @@ fn on_hundreds_of_machines_all_relay_alike_and_dense_stripes_share_the_frames_of
 
 #[test]
 fn light_replicas_leave_most_of_a_thousand_machines_out_and_heavy_ones_do_not() {
-    assert_eq!(tenfold(5, on_crowded_hosts(2)).machines.len(), 160 + 250);
+    let (plan, shares) = (tenfold(5, on_crowded_hosts(2)), on_crowded_hosts(2).stolen_shares);
+    assert!((200..350).contains(&plan.machines.len()), "{}", plan.description);
+    assert!(plan.machines.keys().all(|machine| shares[machine.index()] < 0.2));
     let costs = Costs { compute_scale: 1000.0, ..on_crowded_hosts(2) };
     let step = Ranker { towers: 1200, ..Ranker::FULL }.step();
     assert_eq!(plan_with(&step, &cluster(80, 1200, 4), Placer::Cost, &costs).unwrap().0.machines.len(), 320);
@@ -435,4 +437,16 @@ fn replicas_go_on_the_machines_whose_hosts_steal_least_and_a_repair_leaves_them_
         stepwise_planner::repair(&Request { cluster: &left, ..request }, &plan.precedent).unwrap();
     let new = repaired.machines.keys().filter(|it| !plan.machines.contains_key(it)).map(|it| share(&it.0));
     assert!(new.eq(idle.iter().map(share).reduce(f32::min)), "the steadiest of the idle takes over");
+}
+
+#[test]
+fn a_new_table_leaves_out_the_few_holders_that_stall_most_unless_the_plan_is_to_be_wide() {
+    let step = Ranker { towers: 64, shards: 160, rows: 1 << 20, ..Ranker::FULL }.step();
+    let (cluster, costs) = (cluster(160, 64, 4), on_crowded_hosts(2));
+    let (_, homes) = plan_with(&step, &cluster, Placer::Cost, &costs).unwrap();
+    let holdings = Vec::from_iter(homes[0].chunk_by(|a, b| a.machine == b.machine));
+    assert_eq!(holdings.len(), 35);
+    assert!(holdings.iter().all(|it| it.len() <= 5 && costs.stolen_shares[it[0].machine.index()] < 0.5));
+    let (wide, _) = plan_with(&step, &cluster, Placer::Wide, &costs).unwrap();
+    assert_eq!(wide.machines.values().map(|part| part.tasks.len()).sum::<usize>(), 160 + 64);
 }

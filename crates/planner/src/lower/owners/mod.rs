@@ -95,9 +95,12 @@ impl Lowering<'_> {
                 let bytes = |family| self.bytes_for_owners(family);
                 let all_bytes = sharing().map(bytes).fold(0, u64::saturating_add);
                 let nest = match form {
-                    ExchangeForm::Striped => {
-                        Nest::on(&family.spread, ownable.holders_beside(family), self.prefers_relays)
-                    }
+                    ExchangeForm::Striped => Nest::on(
+                        &family.spread,
+                        ownable.holders_beside(family),
+                        self.prefers_relays,
+                        self.flow.costs,
+                    ),
                     _ => Nest::new(&family.spread, form, all_bytes, self.flow.costs),
                 };
                 let share_bytes = all_bytes / nest.owners().len() as u64;
