@@ -93,6 +93,8 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Patching for new holders, and what still grows in planning](patching-holders.md)
 - [Relaying heartbeats](relaying-heartbeats.md)
 - [4,800 tasks on 150 machines, with owners](owners-at-scale.md)
+- [Overlapping delayed steps](overlapping-delayed-steps.md)
+- [Even relays, and fewer and steadier machines](fewer-and-steadier-machines.md)
 - [One policy for stragglers](one-straggler-policy.md)
 - [Many stragglers at once](many-stragglers.md)
 - [Remedies on trial: hand-overs, slow links and frozen tasks](remedies-on-trial.md)
