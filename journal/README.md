@@ -15,6 +15,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Evaluating on fixed weights](evaluating.md)
 - [Importing ONNX](onnx-import.md)
 - [A warm start is exact unless it is told otherwise](warm-starts-by-default.md)
+- [A declared delay, and where its gradients wait](declared-delay.md)
 - [Tables by key, out of ordinary variables](tables-by-key.md)
 - [Importing ONNX](onnx-import.md), and [the gradients that a file cannot vouch for](onnx-gradients.md)
 

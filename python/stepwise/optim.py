@@ -316,6 +316,8 @@ class Optimizer:
             updates += own
         if check_finite and updates and isinstance(rate := getattr(self, "learning_rate", None), sw.Tensor):
             updates.append(sw.check_finite(rate, "the learning rate is not finite"))
+            if delay:
+                updates.append(delays.check_can_wait(rate.astype("float32"), "the learning rate"))
         return sw.group(updates)
 
     def _applied(self, variable: sw.Variable, rows: Rows, values: sw.Tensor, writer: Hashable) -> list[Any]:
@@ -340,7 +342,11 @@ class Optimizer:
         (delay, after, tag), rate = terms, getattr(self, "learning_rate", 0.0)
         due = delays.Stages(variable, delay, tag < 0).advance(fresh, rate, tag, after)
         effects = self._applied_when_due(variable, due, writer, checks, isinstance(rate, sw.Tensor))
-        return [*effects, delays.check_can_wait(fresh.values, variable)] if checks else effects
+        return (
+            [*effects, delays.check_can_wait(fresh.values, f"the gradient of {variable.name!r}")]
+            if checks
+            else effects
+        )
 
     def _drain(self, variable: sw.Variable, tag: int, checks: bool, backlog: delays.Backlog) -> sw.Update:
         def make() -> sw.Update:

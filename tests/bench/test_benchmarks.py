@@ -65,6 +65,9 @@ def test_the_command_starts_its_own_cluster_and_reports_every_figure():
         "solo --shard-mb=0.05",
         "gangs --input=feed",
         "null --in-flight=1",
+        "heavy --delay=2 --delay-after=20",
+        "gangs --delay=1",
+        "larkspur --delay=3 --keyed=2 --copies=2",
     ],
 )
 def test_a_small_run_equals_the_serial_one(capsys, cluster, arguments):
@@ -201,6 +204,13 @@ def test_a_recorded_run_is_checked_afterwards_and_a_false_one_is_caught(capsys, 
     assert verdict(lambda _: None) == (0, [])
     assert verdict(lambda it: it["variables"]["table"].update(sha256="")) == (1, ["variable 'table' differs"])
     assert verdict(lambda it: it["steps"].pop(100))[0] == 1
+
+
+def test_a_delayed_run_has_a_name_of_its_own_and_can_be_recorded(capsys, cluster, tmp_path):
+    status, found = bench(capsys, cluster, "larkspur", "--delay=2", f"--record={tmp_path / 'run.json'}")
+    assert (status, found["benchmark"], found["delay"], found["steps"]) == (0, "larkspur --delay 2", 2, 200)
+    assert main(["larkspur", f"--verify-record={tmp_path / 'run.json'}"]) == 0
+    assert main(["null", "--delay=2"]) == 1 and "--delay is for" in capsys.readouterr().err
 
 
 def test_the_crowd_comes_and_goes_and_every_job_equals_its_serial_run(capsys):

@@ -61,8 +61,9 @@ def test_bags_of_any_size_equal_the_serial_run(cluster, request, tmp_path, is_ra
                 it.run(feeds)
 
 
+@pytest.mark.parametrize("delay", [0, 2])
 @pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
-def test_so_do_several_lookups_of_one_table(cluster, tmp_path, dtype):
+def test_so_do_several_lookups_of_one_table(cluster, tmp_path, dtype, delay):
     g, random = sw.Graph(), np.random.default_rng(2)
     table = g.variable("table", (ROWS, WIDTH), dtype, init=sw.init.normal(seed=1), shards=2)
     even, ragged = g.input("even", (None, None), "int32"), g.input("ragged", (None,), "int64")
@@ -71,8 +72,8 @@ def test_so_do_several_lookups_of_one_table(cluster, tmp_path, dtype):
         return table[even].sum(1) * table[history.lengths] + sw.layers.embedding_bag(table, *history)
 
     sums = sw.replicate(tower, 4)(even, sw.Ragged(ragged, g.input("lengths", (None,), "int64")))
-    step = [sums, table[np.arange(9)]], sw.optim.RowAdagrad(0.5).minimize(sw.sin(sums).sum())
-    with cluster.session(dtype) as session, sw.serial() as serial:
+    step = [sums, table[np.arange(9)]], sw.optim.RowAdagrad(0.5).minimize(sw.sin(sums).sum(), delay=delay)
+    with cluster.session(f"{dtype}-{delay}") as session, sw.serial() as serial:
         steps = session.compile(*step), serial.compile(*step)
         trace = session.trace(2)
         for bags, length in [(8, 3), (9, 130), (2, 1), (0, 5), (7, 0), (30, 4), (1, 1)]:

@@ -251,6 +251,30 @@ def test_a_table_grows_with_its_pending_gradients(session):
     assert look.run(keys).value.tolist() == [4] * 8
 
 
+def test_the_record_is_not_taken_for_the_state_of_as_many_rows(session):
+    def train(rows, shards):
+        table = sw.Graph().variable("table", (rows, 1), shards=shards)
+        step = session.compile(updates=sw.optim.SGD(1).minimize(-table[[3]].sum(), delay=2))
+        step.run()
+        return step
+
+    train(33, 1)
+    assert session.read("table/delay").shape == (33,)
+    session.reshard("table", 2)
+    session.grow("table", 2)
+    session.apply_pending(train(66, 2))
+    assert session.read("table", [3, 36]).tolist() == [[2], [1]]
+
+
+def test_a_huge_rate_fails_its_own_step(session):
+    g = sw.Graph()
+    w, rate = g.variable("w", ()), g.input("rate", ())
+    step = session.compile(updates=sw.optim.SGD(rate).minimize(w * -1e10, delay=2))
+    with pytest.warns(RuntimeWarning, match="skipped 1"):
+        sw.fit(step, [{"rate": it} for it in (1, 1e30, 2)], skip_nonfinite=True)
+    assert session.read(w) == np.float32(3e10)
+
+
 def test_what_cannot_be_delayed_is_refused():
     model, session = Model(), sw.serial()
     for options in {"delay": -1}, {"delay": 17}, {"delay": 1.5}, {"delay": 1, "after": -1}:

@@ -21,14 +21,14 @@ PATIENCE_SECONDS = 120
 class Job:
     """Trains a table, always declared with the same shards, on ids that are mostly hot."""
 
-    def __init__(self, session, copies=1, optimizer=sw.optim.Adagrad, spacing=1):
+    def __init__(self, session, copies=1, optimizer=sw.optim.Adagrad, spacing=1, delay=0):
         self.session, self.steps, self.graph = session, 0, sw.Graph(copies=copies)
         self.spacing = spacing
         init = sw.init.uniform(-1, 1, seed=1)
         self.table = self.graph.variable("table", (ROWS, WIDTH), init=init, shards=SHARDS)
         ids = self.graph.input("ids", (None,), "int64")
         loss = sw.replicate(lambda ids: sw.tanh(self.table[ids]).sum(axis=1), 3)(ids).mean()
-        self.step = session.compile({"loss": loss}, [optimizer(0.1).minimize(loss)])
+        self.step = session.compile({"loss": loss}, [optimizer(0.1).minimize(loss, delay=delay)])
 
     def train(self, count):
         batches = (batch(self.steps + index, self.spacing) for index in range(count))
@@ -104,6 +104,16 @@ def test_a_hot_range_is_spread_and_no_bit_changes(cluster):
         session.reshard("table", SHARDS)
         assert {len(info.homes) for info in session.variables()} == {SHARDS}
         assert state(session).items() >= early_state.items()
+
+
+def test_pending_gradients_are_cut_and_spread_with_their_table(cluster):
+    with cluster.session() as session, sw.serial() as serial:
+        job = Job(session, delay=2)
+        losses = job.train_until(is_spread) + job.train(8)
+        assert losses == Job(serial, delay=2).train(job.steps) and state(session) == state(serial)
+        sharded = [info for info in session.variables() if info.shape[0] == ROWS]
+        assert len(sharded) == 4 and len({(info.first_rows, info.homes) for info in sharded}) == 1
+        assert session.losses() == []
 
 
 def test_the_shards_that_were_not_cut_are_still_saved_by_increments(cluster):

@@ -24,6 +24,7 @@ from stepwise._local import executable
         "docs/warm-starts.md",
         "docs/keyed-tables.md",
         "docs/half-precision.md",
+        "docs/delay.md",
         "docs/placement.md",
     ],
 )

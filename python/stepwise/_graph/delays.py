@@ -98,9 +98,9 @@ def choose(flag: Tensor, a: Tensor, b: Tensor) -> Tensor:
     return pure("choose", flag, a, b)
 
 
-def check_can_wait(values: Tensor, variable: Variable) -> Tensor:
+def check_can_wait(values: Tensor, what: str) -> Tensor:
     """A gradient whose update overflowed when it fell due would fail every later step, and not its own."""
-    message = f"the gradient of {variable.name!r} is not finite, or is so large that its update may overflow"
+    message = f"{what} is not finite, or is so large that a delayed update may overflow"
     return sw.check_finite(values * _HEADROOM[values.dtype.name], message)
 
 

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from stepwise import _core
-from stepwise._graph import dtypes
+from stepwise._graph import delays, dtypes
 from stepwise._graph.hashed_tables import RECORD, hashes_of
 from stepwise._graph.nodes import encode
 from stepwise._graph.origin import graph_error
@@ -190,7 +190,7 @@ class WarmStarts:
         ((kind, fields),), fit = plan.source.items(), plan.fit
         key = "variable" if kind == "Checkpoint" else "tensor"
         source = {kind: fields | {key: fields[key] + state.name.removeprefix(leader.name)}}
-        if not state.shape or state.name == leader.name + RECORD:
+        if not state.shape or state.name.removeprefix(leader.name) in (RECORD, delays.RECORD):
             fit = "Exact"
         elif isinstance(fit, dict) and "Moved" in fit:
             axes = fit["Moved"]["axis"] + 1

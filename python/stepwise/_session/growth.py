@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from stepwise._graph import delays
 from stepwise._graph.arguments import as_int
 from stepwise._graph.graph import Graph
 from stepwise._graph.hashed_tables import RECORD, hashes_in
@@ -81,6 +82,7 @@ def followers(
     """The variables `NAME/...` with a row for each of a table's rows, and those with one for each bucket."""
     state = {it.name.removeprefix(table.name): it for it in variables if it.name.startswith(f"{table.name}/")}
     state = {part: it for part, it in state.items() if not f"{part}/".startswith(f"{RECORD}/")}
+    state.pop(delays.RECORD, None)
     keys = state["/keys"].shape if "/keys" in state else ()
     is_keyed = len(keys) == 2 and keys[1] == WAYS and (keys[0] * WAYS,) == table.shape[:1]
     by_bucket = [state[part] for part in ("/keys", "/sightings") if is_keyed and part in state]
