@@ -86,3 +86,22 @@ def test_pending_rows_take_little_room_in_memory_and_in_the_store(cluster):
     assert sum(task["shard_bytes"] for task in tasks) < 1.25 * 64e6
     assert session.save().bytes < 1.1 * 300 * 100 * 136
     assert session.save(full=True).bytes < 1.1 * 64e6
+
+
+def test_a_shard_moves_with_megabytes_of_pending_rows_while_steps_and_saves_run(cluster):
+    g = sw.Graph()
+    table = g.variable("table", (200_000, 32), init=sw.init.uniform(-1, 1, seed=1), shards=2)
+    update = sw.optim.Adagrad(0.1).minimize((table[g.input("ids", (None,), "int64")] ** 2).sum(), delay=2)
+    sessions = cluster.session("job"), sw.serial()
+    steps = [it.compile(updates=update) for it in sessions]
+    for target in (2, 1, 0):
+        rng = np.random.default_rng(target)
+        batches = [{"ids": rng.integers(200_000, size=rng.integers(40_000, 80_000))} for _ in range(6)]
+        under_way = [step.submit(it) for it in batches[:2] for step in steps] + [sessions[0].start_save()]
+        under_way += [step.submit(it) for it in batches[2:] for step in steps]
+        sessions[0].move(table, 0, f"parameter-{target}")
+        for future in under_way:
+            future.result()
+        homes = {it.homes[0] for it in sessions[0].variables() if it.shards == 2}
+        assert homes == {f"parameter-{target}"}
+    assert state(sessions[0]) == state(sessions[1]) and not sessions[0].losses()

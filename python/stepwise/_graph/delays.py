@@ -104,6 +104,11 @@ def check_can_wait(values: Tensor, what: str) -> Tensor:
     return sw.check_finite(values * _HEADROOM[values.dtype.name], message)
 
 
+def _at(vector: Tensor, position: int) -> Tensor:
+    """One element, as a view and not by a gather."""
+    return vector[position : position + 1].reshape(())
+
+
 class Stages:
     """Those of one variable."""
 
@@ -131,14 +136,14 @@ class Stages:
         fresh = self._distinct(fresh)
         with self._record.graph.place(near=self._record):
             is_empty = record[1::2] == 0
-            is_early = (record[0] < after) & is_empty.all()
+            is_early = (_at(record, 0) < after) & is_empty.all()
             entry = sw.where(is_early, 0, sw.stack([sw.asarray(it, "float64") for it in (tag, rate)]))
             moved = self._moved_record(record[:1] + 1, entry)
             is_known = (is_empty | (record[1::2] == self._for_stages(tag))).all()
             known = self._check(is_known if outer is None else is_known | ~outer)
             moved = moved if outer is None else choose(outer, moved, record)
             holds = ~is_early if outer is None else ~is_early & outer
-            exists, rate = is_early | ~is_empty[count - 1], sw.where(is_early, rate, record[2 * count])
+            exists, rate = is_early | ~_at(is_empty, count - 1), sw.where(is_early, rate, _at(record, 2 * count))
         # Adding zero leaves no row blank.
         held = fresh._replace(values=fresh.values + 0.0) if self._is_sparse else fresh
         contents = [self._contents(self._stages[0], holds, held)]
@@ -154,7 +159,7 @@ class Stages:
         with self._record.graph.place(near=self._record):
             signs, moved = sw.sign(record[1::2]), self._moved_record(record[:1], np.zeros(2))
             known = self._check(((signs == 0) | (signs == self._for_stages(1 - 2 * self._is_sparse))).all())
-            exists, rate = signs[count - 1] != 0, record[2 * count]
+            exists, rate = _at(signs, count - 1) != 0, _at(record, 2 * count)
         *contents, due = map(self._contents, self._stages)
         return Due(due, exists, rate, [*self._store(moved, [None, *contents], due.ids), known])
 
