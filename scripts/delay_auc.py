@@ -1,6 +1,6 @@
 """What a delay costs in held-out AUC. The serial session is enough, since a cluster has the same bits.
 
-`ratings` is the MovieLens example. `clicks` is a smaller Larkspur with harder labels, which depend on every id.
+`ratings` is the MovieLens example. `clicks` is a smaller Larkspur whose labels depend on every id.
 
 Usage: scripts/uv run python scripts/delay_auc.py ratings|clicks [--seeds N] [--rate R]
 """

@@ -143,7 +143,10 @@ class Stages:
             known = self._check(is_known if outer is None else is_known | ~outer)
             moved = moved if outer is None else choose(outer, moved, record)
             holds = ~is_early if outer is None else ~is_early & outer
-            exists, rate = is_early | ~_at(is_empty, count - 1), sw.where(is_early, rate, _at(record, 2 * count))
+            exists, rate = (
+                is_early | ~_at(is_empty, count - 1),
+                sw.where(is_early, rate, _at(record, 2 * count)),
+            )
         # Adding zero leaves no row blank.
         held = fresh._replace(values=fresh.values + 0.0) if self._is_sparse else fresh
         contents = [self._contents(self._stages[0], holds, held)]
