@@ -35,6 +35,25 @@ So **the roofline was wrong for these machines.** With every thread busy, the st
 The shards' gain is two changes that were not timed apart. Their loops were meant to be compiled for each usual width, but the width escaped by reference into a closure that was not inlined, so a row took
 about a hundred instructions. And a prefetch that misses the TLB stays in the core's window until its walk ends, so those instructions decide how many walks overlap. In a small program, 30 more a row took a gather from 31 ns to 45.
 
+On the quiet Zen 3, one profile before and one after `ad9d5d2d` gave 36.0 and 30.7 core-ms for the towers' products, 24.5 and 22.8 for the sums, and 35 and 32 for shards of only 5 MB.
+
+## The other jobs
+
+The PyTorch twin of the sequence jobs now has a process for each replica, and keeps its freed memory. That took our lead on `sequence` from 3 times to 1.1. On 4 cores it made 3,079 examples a second, 2,459 with MKL, and 2,936 compiled.
+
+[The ratios in the docs](../docs/performance.md#the-other-jobs) are each job's first pair: `sequence` before these changes, `solo` with some of them, and the rest at `ad9d5d2d`. We meant to time three more.
+But the host then took 26 to 57% of the cores' time wherever we measured that, and nearly all rates fell by half or more:
+
+| Ours over theirs, on the overloaded host | |
+|---|---|
+| `solo` | 0.8 |
+| `sequence` | 1.8, 1.1, 1.6, 2.0, 1.4 |
+| `long_sequence` | 0.9, 1.0, 0.5, 0.7 |
+| `heavy` | 0.7, 0.8 |
+| `irregular` | 1.0, 1.1, 0.9 |
+
+Earlier, `irregular` made 1.08 times the old release's rate while both ran at once. Its products take about as long in both: with 64 rows, packing costs what it gains. Its plan uses 10 tasks, and a chain of 18 ms bounds it.
+
 ## What failed
 
 - **`prefetcht0` everywhere,** with batches of 8. It won in a small program. In the job, gathers took 1.18 times as long as with `prefetcht1`, and marking rows 2.3 times. Bursts of it seem to be dropped. It pays only when spread through arithmetic.
