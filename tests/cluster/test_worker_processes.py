@@ -1,5 +1,6 @@
 """How a machine's processes start, and that none can hold up its neighbours."""
 
+import os
 import signal
 from pathlib import Path
 
@@ -42,6 +43,44 @@ def test_steps_go_on_when_one_of_the_tasks_that_wake_together_is_struck(harm):
             assert futures[-1].result().step == 300 * turn + 300
         assert session.losses() == []
         assert state(session) == state_after(900)
+
+
+@pytest.fixture
+def crowded_cluster():
+    """Its machines all share one core."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [max(cores)])
+    try:
+        cluster = sw.local(3, 6, machines=3)
+    finally:
+        os.sched_setaffinity(0, cores)
+    with cluster:
+        yield cluster
+
+
+def sleeps_on_some_links(agent):
+    """An agent that hears them all sleeps in `epoll_wait` instead."""
+    function = Path(f"/proc/{agent.pid}/wchan").read_text()
+    return function.startswith(("do_sys_poll", "do_poll", "poll_schedule_timeout"))
+
+
+@pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP])
+def test_steps_go_on_when_the_one_peer_that_an_agent_listens_to_is_struck(crowded_cluster, harm):
+    with crowded_cluster.session() as session:
+        trainer, futures = Trainer(session), []
+        holder, victim, _ = crowded_cluster.nodes("agent")
+
+        def is_deaf_to_the_rest():
+            if len(futures) < 100 or futures[-100].done():
+                futures.extend(trainer.submit(len(futures), len(futures) + 100))
+            return sleeps_on_some_links(holder)
+
+        eventually(is_deaf_to_the_rest, interval=0.001)
+        signals.send(victim.pid, harm)
+        futures += trainer.submit(len(futures), len(futures) + 100)
+        assert futures[-1].result().step == len(futures)
+        assert session.losses() == []
+        assert state(session) == state_after(len(futures))
 
 
 def on_each(session, tasks):
