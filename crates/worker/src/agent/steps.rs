@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use stepwise_program::{EdgeId, MachineId, MachinePlan, Place, Program, TaskId};
+use stepwise_program::{Action, EdgeId, MachineId, MachinePlan, Place, Program, TaskId};
 use stepwise_protocol::control::{Install, InstalledPart, PlanStamp, Report};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
@@ -31,6 +31,7 @@ pub(super) struct Part {
     /// The least lead of each of [`MachinePlan::riders`].
     riders: FxHashMap<(Place, EdgeId), usize>,
     fan_ins: FanIns,
+    exchanges_rows: bool,
 }
 
 /// A step that this machine has not yet reported.
@@ -68,10 +69,20 @@ impl Agent {
                 .push(AgentOutput::Task(task, ToTask::Install(id, hand_over(program), variables.clone())));
         }
         let fan_ins = FanIns::of(&plan.agent);
+        let exchanges_rows = plan.agent.instructions.iter().any(|it| matches!(it.action, Action::Route(_)));
         self.executor.install(id, hand_over(&mut plan.agent), variables);
         let riders = plan.riders.iter().map(|&(to, edge, lead)| ((to, edge), lead as usize)).collect();
-        self.parts
-            .insert(id, Part { plan, stamp: stamp.map(|stamp| (workspace, stamp)), tasks, riders, fan_ins });
+        self.parts.insert(
+            id,
+            Part {
+                plan,
+                stamp: stamp.map(|stamp| (workspace, stamp)),
+                tasks,
+                riders,
+                fan_ins,
+                exchanges_rows,
+            },
+        );
         self.outputs.push(AgentOutput::Leader(Report::Installed(id)));
     }
 
@@ -123,12 +134,13 @@ impl Agent {
 
     /// The only peers that are worth waking for. Its two oldest steps can do nothing until one of them, or a task, has spoken.
     ///
-    /// It is `None` unless the plan's machines share too few cores. With cores to spare, frames are best read as they come.
+    /// It is `None` unless the plan's machines share too few cores. With cores to spare, frames are best read as they come. So they
+    /// are where no rows are exchanged, since such steps may be so short that launches and commits set their pace.
     pub fn awaited_peers(&self) -> Option<Peers> {
         let (plan, launches) = self.streak;
         let is_steady =
             launches >= LEAST_LAUNCHES_IN_A_ROW && self.executor.running_steps() >= LEAST_STEPS_AHEAD;
-        let part = self.parts.get(&plan).filter(|_| is_steady)?;
+        let part = self.parts.get(&plan).filter(|part| is_steady && part.exchanges_rows)?;
         self.echoes.share_fewer_cores_than(part.plan.peers.len() * part.tasks.len()).then_some(())?;
         let mut awaited = Peers::new();
         for (other, lacks) in self.executor.lacking().take(2) {
