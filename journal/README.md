@@ -74,7 +74,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A pause at step 46, and work that can wait for a lull](pauses-and-lulls.md)
 - [Sealing TLS records ourselves](own-tls-records.md), and [removing that and other optimizations](pruning.md)
 - [Sixteen bits as a way to store](half-precision.md)
-- [The main job on two processors](main-job-on-two-processors.md), and [on real machines](the-new-path-on-real-machines.md)
+- [The main job on two processors](main-job-on-two-processors.md), and [the agents on a Zen 3](agents-on-a-zen-3.md), and [on real machines](the-new-path-on-real-machines.md)
 - [TLS records in one buffer, with a wider cipher](tls-in-one-buffer.md)
 - [Agents run programs too](agents-run-programs.md)
 - [Lending tensors inside a machine](shared-memory.md)

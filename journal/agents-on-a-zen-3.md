@@ -29,7 +29,7 @@ These are medians and ranges of six blocks. The switches are in the commit "Try 
 | ring's AES-GCM | 16.0 (15.7 to 17.6) | 183 (181 to 188) | Kept |
 | TCP's usual timers on loopback | 16.6 (16.3 to 17.0) | 200 (199 to 206) | Kept |
 | Large tensors sealed where they lie | 16.8 (16.4 to 17.0) | 201 (200 to 204) | Kept, since it is no more code. No gain is shown |
-| Arrivals stored past the caches | 16.6 (16.6 to 17.7) | 200 (198 to 202) | See below |
+| Arrivals stored past the caches | 16.6 (16.6 to 17.7) | 200 (198 to 202) | Dropped. A second try gave 14.5 against 14.6 and 14.8 |
 | Arrivals' places prefetched | 16.8 (16.4 to 17.2) | 203 (199 to 206) | Dropped |
 | Each machine's piece made just before its send | 17.1 (17.0 to 18.4) | 209 (207 to 214) | Dropped |
 
@@ -49,8 +49,35 @@ bare acknowledgements. That stays, as the price of a quick recovery from loss.
 
 **Fan-ins.** This [had failed](waiting-beside-idle-cores.md) when a step had more frames and dense trees. Half of the gain is the sender's, which no longer wakes a core for each frame. It is on only
 while a plan's machines share a host with too few cores, one plan is running, and five steps are in flight. With cores to spare, reading after the last frame would lengthen the chain (reasoned, not timed).
+The plan must also route rows. `null` on 120 tasks took 16.5 ms a step with it (11.9 to 18.6) against 12.4 (10.1 to 15.4), on a host that took half of the time. Our guess is that launches set its pace.
 
 **Pieces were our wrong guess.** The first parameter machine got its gradients 0.6 ms sooner, but only the last counts. And a turn for each piece cost more than warm data saved.
+
+## Rows in frames of their own
+
+Shards need only the rows' gradients, and dense weights are ready long before the rows. So frames of their own could fill the idle phases. They did not: the added frames cost as much. These are five blocks each,
+with the switches of the commit "Try frames of their own for rows, and streaming stores".
+
+| | ms a step | Agents' core-ms |
+|---|---|---|
+| One frame each way | 15.6 (15.0 to 16.8) | 174 |
+| The rows' gradients go first, from the last 20 machines | 15.6 (15.5 to 16.8) | 178 |
+| From all 50 | 15.9 (15.5 to 18.0) | 185 |
+| Dense weights go first, to the first 20 machines | 15.9 (15.3 to 17.7) | 179 |
+| To all 50 | 17.0 (16.1 to 17.3) | 191 |
+
+Prefetching the rows of `combine` in batches cost 5 core-ms more. Numbering a route's ids in branch-free rounds took 10.4 ns an id against 9.7, alone on a Zen 4.
+
+## What is left
+
+The agents' core-ms a step, from one profile that slowed them by a tenth:
+
+| Kernel | Dense gradients | Cipher | Copies | Row kernels | Routing | All else | Sum |
+|---|---|---|---|---|---|---|---|
+| 61 | 25 | 21 | 20 | 11 | 8 | 38 | 184 |
+
+Only the 38 are the general machinery, with no function over 1.6. So an arena and frames without descriptions could not give the 120 that the target lacks, and we built neither.
+About 7 of the copies are inside rustls 0.23, and its next release should not make them.
 
 ## Placing and scheduling, again
 

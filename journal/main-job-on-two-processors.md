@@ -20,6 +20,6 @@ Stripes gain 2 to 7%, and stay. Pinning saves a tenth of the processor and gains
 **All changes together,** at `04b0d672`: 4,025, 4,152 and 4,167 steps a minute, in turns with `1ba85748`'s 3,094, 3,247 and 3,351. That is 1.28 times, where nearly 3 was the aim.
 Memory was 10.8, 10.8 and 10.9 GiB against 11.2, 10.2 and 10.2.
 
-**What bounds it now.** A quarter of the cores are idle, and less work on compute machines gave no more steps. The likely cause is the ten parameter agents: each has 7.5 ms of work on one thread in a step of 14. That has not been traced.
+**What bounds it now.** A quarter of the cores are idle, and less work on compute machines gave no more steps. The likely cause is the ten parameter agents: each has 7.5 ms of work on one thread in a step of 14. [A trace](agents-on-a-zen-3.md) later showed otherwise.
 
 **Levers not yet tried:** taking work off those agents' one thread; waking an agent once for each fan-in; a static arena; fewer instructions in a tower; and a profile on AVX2, since every one so far was on AVX-512.

@@ -21,4 +21,4 @@ That is about 14 and 3 core-ms of 280.
 **A wrong guess.** We had twice read the unbuffered interface and passed it over, since it makes as many copies as the other. But a copy within the cache is nearly free. The cost was in the cold lines.
 
 **What AWS-LC costs:** 4 MB of executable, and 100 core-seconds of a first build. Its default source of entropy added 30 ms to a process's first use, so `.cargo/config.toml` has it seed from the kernel, as ring did.
-rustls has also deprecated ring.
+rustls has also deprecated ring. Its cipher has [come back](agents-on-a-zen-3.md) for processors without AVX-512.
