@@ -9,6 +9,7 @@ mod large_rows;
 mod loops;
 mod memory;
 mod perform;
+mod pieces;
 mod recorder;
 mod registers;
 mod run;
