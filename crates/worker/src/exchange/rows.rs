@@ -108,7 +108,8 @@ fn join_bytes<'a>(like: &Tensor, rows: usize, runs: impl Iterator<Item = &'a [u8
     let mut covered = Counter::default();
     for run in runs {
         covered.add(run.len());
-        cancel::copy(rest.split_off_mut(..run.len()).expect("the runs are whole rows"), run);
+        let to = rest.split_off_mut(..run.len()).expect("the runs are whole rows");
+        if stepwise_tensor::knob(2) > 1 && run.len() > 4096 { stepwise_tensor::copy_past_caches(to, run) } else { cancel::copy(to, run) }
     }
     Ok(joined)
 }
