@@ -347,31 +347,9 @@ pub enum Action {
     ListRows(ShardRef),
     /// `(its inputs) -> (what it ends with)`: see [`Formula::eval`].
     InSlices(Box<Formula>),
-    /// `(the inputs of each of k replicas in turn) -> (rows)`: one output of a [`Action::Divide`] of a [`Action::SumOf`].
-    StripeOfSum {
-        /// As for [`Action::SumOf`].
-        term: Matmul,
-        /// As for [`Action::SumOf`].
-        leaves: Vec<u32>,
-        /// As for [`Action::Divide`].
-        of: u32,
-        /// The run of parts.
-        parts: Range<u32>,
-    },
 }
 
 impl Action {
-    /// The action that makes only one of its outputs from the same inputs, if there is one.
-    pub fn for_one_output(&self, output: u32) -> Option<Self> {
-        match self {
-            Self::Stitch => Some(Self::StitchOne(output)),
-            Self::Combine { leaves, row } => {
-                Some(Self::CombineOne { leaves: leaves.clone(), row: row.clone(), target: output })
-            }
-            _ => None,
-        }
-    }
-
     /// The shard that it reads or writes.
     pub fn shard(&self) -> Option<ShardRef> {
         match *self {
@@ -405,7 +383,7 @@ impl Action {
             Self::Deal(_) => "deal rows",
             Self::Collect => "collect rows",
             Self::TreeSum { .. } => "sum replicas",
-            Self::SumOf { .. } | Self::StripeOfSum { .. } => "make and sum terms",
+            Self::SumOf { .. } => "make and sum terms",
             Self::Divide { .. } | Self::DivideBy => "divide",
             Self::Concat => "join",
             Self::Part(sharded, _) => sharded.op.name(),

@@ -31,10 +31,3 @@ pub use rows::{
     prefetch_far, prefetch_output, rows_ahead, with_row_bytes,
 };
 pub use tensor::{MAX_RANK, Shape, Tensor};
-
-pub use rows::copy_past_caches;
-/// Experiment.
-pub fn knob(index: usize) -> usize {
-    static K: std::sync::LazyLock<[usize; 6]> = std::sync::LazyLock::new(|| ["UP","DOWN","NT","SUMS","RAW","X"].map(|n| std::env::var(n).map_or(0, |v| v.parse().unwrap())));
-    K[index]
-}

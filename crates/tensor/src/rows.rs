@@ -190,14 +190,6 @@ impl ColdWriter<'_> {
     }
 }
 
-/// Copies bytes that will have left the caches before they are read, so that what they replace is never fetched.
-pub fn copy_past_caches(to: &mut [u8], from: &[u8]) {
-    let (head, rest) = from.split_at(to.as_ptr().align_offset(64).min(from.len()));
-    let (lines, tail) = rest.split_at(rest.len() / 64 * 64);
-    let (mut writer, _fence) = (ColdWriter(to), StoreFence(Default::default()));
-    [head, lines, tail].into_iter().for_each(|part| writer.push(part));
-}
-
 impl Drop for StoreFence {
     #[inline(always)]
     #[allow(unsafe_code)]

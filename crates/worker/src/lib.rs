@@ -21,9 +21,3 @@ pub use message::{FragmentHead, FromTask, PeerMessage, StreamMessage, ToTask};
 pub use task::{PartId, Task, TaskOutput};
 pub use thresholds::Thresholds;
 pub use watchdog::{Activity, Watchdog};
-
-/// Experiment.
-pub fn knob(index: usize) -> u64 {
-    static K: std::sync::LazyLock<[u64; 8]> = std::sync::LazyLock::new(|| ["PIECES","PIVOT","BEGUN","COHORT","NT","PAPIVOT","RTO","FRONT"].map(|n| std::env::var(n).map_or(0, |v| v.parse().unwrap())));
-    K[index]
-}

@@ -166,7 +166,7 @@ impl<M: Payload> Decoder<M> {
             if let Some(tensor) = body.tensors.last_mut() {
                 let (to, from) = (tensor.bytes_mut(), take(bytes, body.lacking));
                 let start = to.len() - body.lacking;
-                if stepwise_tensor::knob(2) > 0 && from.len() > 1024 { stepwise_tensor::copy_past_caches(&mut to[start..start + from.len()], from) } else { to[start..start + from.len()].copy_from_slice(from) }
+                to[start..start + from.len()].copy_from_slice(from);
                 body.lacking -= from.len();
             }
             if body.lacking > 0 {

@@ -61,5 +61,11 @@ pub(crate) fn delegate_to_tasks(net: &mut Net, costs: &Costs, free_bytes: impl F
 
 /// The action that makes only one of some work's outputs, if there is one.
 fn one_output(work: &Work, position: u32) -> Option<Action> {
-    work.action.as_ref()?.for_one_output(position)
+    match work.action.as_ref()? {
+        Action::Stitch => Some(Action::StitchOne(position)),
+        Action::Combine { leaves, row } => {
+            Some(Action::CombineOne { leaves: leaves.clone(), row: row.clone(), target: position })
+        }
+        _ => None,
+    }
 }

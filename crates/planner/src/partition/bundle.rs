@@ -32,11 +32,6 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
     let rounds = delay_arrivals(net, &earliest_rounds(net));
     let mut messages: Vec<Message> = Vec::new();
     let mut open: FxHashMap<_, usize> = FxHashMap::default();
-    let mut apart = rustc_hash::FxHashSet::default();
-    let combines = net.work.iter().filter(|it| matches!(it.action, Some(stepwise_program::Action::Combine { .. })));
-    apart.extend(combines.rev().take(stepwise_tensor::knob(0)).flat_map(|it| it.outputs()));
-    let stitches = net.work.iter().filter(|it| matches!(it.action, Some(stepwise_program::Action::Stitch)));
-    apart.extend(stitches.flat_map(|it| it.outputs().take(stepwise_tensor::knob(1))));
     let moves = net.work.iter().zip(rounds).filter(|(work, _)| work.action.is_none());
     for (work, round) in moves {
         let wire = net.wire(work.inputs[0]);
@@ -45,7 +40,7 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
         if wire.bundled || is_mirrored {
             // Only the commit waits for a standby, so all that one machine has for it goes together.
             let round = work.mirror_hop.map_or((false, round), |hop| (true, hop));
-            let is_apart = (wire.dispatch == Dispatch::Apart || apart.contains(&work.inputs[0])) && !is_mirrored;
+            let is_apart = wire.dispatch == Dispatch::Apart && !is_mirrored;
             let large = net.large_nodes.get(&wire.node).filter(|_| !is_mirrored);
             index = *open.entry((from, to, chained, round, is_apart, large)).or_insert(index);
         }

@@ -94,7 +94,6 @@ impl Writer {
     ) {
         let rank = match action {
             Action::Receive => 0,
-            Action::Combine { .. } if stepwise_tensor::knob(0) > 0 => needs.into_iter().flatten().map(|wire| self.slots[wire.index()].1).max().unwrap_or(0),
             Action::Send { .. } | Action::Write(..) | Action::Fetch(_) | Action::Keep(_) => {
                 needs.into_iter().flatten().map(|wire| self.slots[wire.index()].1).max().unwrap_or(0)
             }

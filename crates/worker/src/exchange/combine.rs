@@ -99,11 +99,9 @@ fn sum_rows<'a, T: Addend, const COLUMNS: usize>(
 ) {
     // The rows were written by other cores, so each is a miss.
     let ahead = rows_ahead(width * size_of::<T>());
-    let batched = stepwise_tensor::knob(3);
     for at in (starts[0] as usize..).take(ahead) {
         fetch(mentions.get(at), term, width);
     }
-    let (mut fetched, end) = (starts[0] as usize + ahead, starts[starts.len() - 1] as usize);
     let (mut tree, mut covered) = (Tree::<T, COLUMNS>::new(), Counter::default());
     for (sum, own) in sums.chunks_exact_mut(width.max(1)).zip(starts.windows(2)) {
         let own = own[0] as usize..own[1] as usize;
@@ -117,20 +115,6 @@ fn sum_rows<'a, T: Addend, const COLUMNS: usize>(
             continue;
         }
         prefetch_output(sum);
-        if batched > 0 {
-            if fetched < end.min(own.end + batched) {
-                let until = end.min(own.end + 2 * batched);
-                for &mention in &mentions[fetched..until] {
-                    let row = term(mention).as_ptr().cast::<u8>();
-                    for line in 0..(width * size_of::<T>()).min(512).div_ceil(64) {
-                        stepwise_tensor::prefetch_far(row.wrapping_add(64 * line));
-                    }
-                }
-                fetched = until;
-            }
-            tree.sum(sum, own, #[inline(always)] |at| (leaves[mentions[at][0] as usize], &term(mentions[at])[..width]));
-            continue;
-        }
         tree.sum(
             sum,
             own,

@@ -16,7 +16,7 @@ mod tree;
 pub(crate) use bags::{bytes_to_combine, bytes_to_pool, combine_bags, join_bags, pool, runs};
 pub(crate) use combine::{combine, combine_one};
 pub(crate) use directory::classify;
-pub(crate) use products::{stripe_of_products, sum_of_products};
+pub(crate) use products::sum_of_products;
 pub(crate) use route::{find, reroute, route, route_to_owners};
 pub(crate) use rows::{collect, concat, deal, divide, divide_by};
 use stepwise_program::Routing;

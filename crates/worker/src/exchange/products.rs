@@ -1,43 +1,16 @@
 //! A sum over replicas that makes its own terms.
 
-use std::ops::Range;
-
 use stepwise_graph::ops::Matmul;
 use stepwise_tensor::{Result, Tensor, kernels};
 
-use super::rows::rows_of_parts;
-use super::{divide, tree_sum};
+use super::tree_sum;
 
 /// Like [`tree_sum`], for terms that are each the product of two of `factors`.
 pub(crate) fn sum_of_products(matmul: &Matmul, leaves: &[u32], factors: &[Tensor]) -> Result<Tensor> {
-    sum_in_one_pass(matmul, leaves, factors, |rows| 0..rows)?.map_or_else(|| sum_of_terms(matmul, leaves, factors), Ok)
-}
-
-/// One run of the parts into which [`divide`] would cut that sum.
-pub(crate) fn stripe_of_products(
-    (matmul, leaves): (&Matmul, &[u32]),
-    of: u32,
-    parts: &Range<u32>,
-    factors: &[Tensor],
-) -> Result<Tensor> {
-    match sum_in_one_pass(matmul, leaves, factors, |rows| rows_of_parts(rows, of, parts))? {
-        Some(stripe) => Ok(stripe),
-        None => Ok(divide(&sum_of_terms(matmul, leaves, factors)?, of, &[parts.start, parts.end])?.remove(0)),
-    }
-}
-
-fn sum_in_one_pass(
-    matmul: &Matmul,
-    leaves: &[u32],
-    factors: &[Tensor],
-    wanted_rows: impl FnOnce(usize) -> Range<usize>,
-) -> Result<Option<Tensor>> {
-    let flips = [matmul.transpose_a, matmul.transpose_b];
-    kernels::sum_of_products(factors.as_chunks().0, flips, &joins(leaves), wanted_rows)
-}
-
-fn sum_of_terms(matmul: &Matmul, leaves: &[u32], factors: &[Tensor]) -> Result<Tensor> {
     let (pairs, (flip_a, flip_b)) = (factors.as_chunks().0, (matmul.transpose_a, matmul.transpose_b));
+    if let Some(sum) = kernels::sum_of_products(pairs, [flip_a, flip_b], &joins(leaves))? {
+        return Ok(sum);
+    }
     let terms = pairs.iter().map(|[a, b]| kernels::matmul(a, flip_a, b, flip_b));
     tree_sum(leaves, &terms.collect::<Result<Vec<_>>>()?)
 }

@@ -1,7 +1,6 @@
 //! Dividing tensors by rows, and putting them together again.
 
-use std::ops::Range;
-
+use stepwise_graph::Sharding;
 use stepwise_program::Routing;
 use stepwise_tensor::account::Reservation;
 use stepwise_tensor::cancel::{self, Cancellable, Counter};
@@ -66,13 +65,9 @@ pub(crate) fn collect(pairs: &[Tensor]) -> Result<Tensor> {
 
 /// Runs of the parts that `numpy.array_split` would make.
 pub(crate) fn divide(x: &Tensor, of: u32, bounds: &[u32]) -> Result<Vec<Tensor>> {
-    let rows = alike_rows(std::slice::from_ref(x))?.rows();
-    Ok(bounds.windows(2).map(|run| x.slice_rows(rows_of_parts(rows, of, &(run[0]..run[1])))).collect())
-}
-
-pub(super) fn rows_of_parts(rows: usize, of: u32, parts: &Range<u32>) -> Range<usize> {
-    let start = |part: u32| part as usize * (rows / of as usize) + (rows % of as usize).min(part as usize);
-    start(parts.start)..start(parts.end)
+    let parts = Sharding::even(alike_rows(std::slice::from_ref(x))?.rows(), of);
+    let start = |part| if part < of { parts.range(part).start } else { parts.rows };
+    Ok(bounds.windows(2).map(|run| x.slice_rows(start(run[0])..start(run[1]))).collect())
 }
 
 /// Consecutive ranges of rows, which must use all of them.
@@ -108,8 +103,7 @@ fn join_bytes<'a>(like: &Tensor, rows: usize, runs: impl Iterator<Item = &'a [u8
     let mut covered = Counter::default();
     for run in runs {
         covered.add(run.len());
-        let to = rest.split_off_mut(..run.len()).expect("the runs are whole rows");
-        if stepwise_tensor::knob(2) > 1 && run.len() > 4096 { stepwise_tensor::copy_past_caches(to, run) } else { cancel::copy(to, run) }
+        cancel::copy(rest.split_off_mut(..run.len()).expect("the runs are whole rows"), run);
     }
     Ok(joined)
 }

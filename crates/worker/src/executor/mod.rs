@@ -9,7 +9,6 @@ mod large_rows;
 mod loops;
 mod memory;
 mod perform;
-mod pieces;
 mod recorder;
 mod registers;
 mod run;

@@ -208,9 +208,6 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
         (Action::Collect, pairs) => exchange::collect(pairs).map(one),
         (Action::TreeSum { leaves }, terms) => exchange::tree_sum(leaves, terms).map(one),
         (Action::SumOf { term, leaves }, inputs) => exchange::sum_of_products(term, leaves, inputs).map(one),
-        (Action::StripeOfSum { term, leaves, of, parts }, inputs) => {
-            exchange::stripe_of_products((term, leaves), *of, parts, inputs).map(one)
-        }
         (Action::Divide { of, bounds }, [x]) => exchange::divide(x, *of, bounds).map(Outputs::from_vec),
         (Action::DivideBy, [x, lengths @ ..]) => exchange::divide_by(x, lengths).map(Outputs::from_vec),
         (Action::Concat, parts) => exchange::concat(parts).map(one),
@@ -226,7 +223,7 @@ pub(super) fn is_product(action: &Action) -> bool {
     match action {
         Action::Compute(pure) => pure.is_product(),
         Action::Part(sharded, _) => matches!(sharded.op, Pure::Matmul(_)),
-        Action::SumOf { .. } | Action::StripeOfSum { .. } => true,
+        Action::SumOf { .. } => true,
         _ => false,
     }
 }
@@ -239,7 +236,7 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
     let bytes = || inputs.iter().map(|input| input.bytes().len()).sum::<usize>() as f64;
     match (action, inputs) {
         (Action::Compute(pure), _) => pure.effort(inputs),
-        (Action::SumOf { term, .. } | Action::StripeOfSum { term, .. }, _) => {
+        (Action::SumOf { term, .. }, _) => {
             inputs.chunks(2).map(|factors| Pure::from(term.clone()).effort(factors)).sum()
         }
         // The map has a few words for each row that is written, and those take time even if the rows are empty.

@@ -83,15 +83,13 @@ pub fn matmul(a: &Tensor, transpose_a: bool, b: &Tensor, transpose_b: bool) -> R
 }
 
 /// The sum of the products of `pairs`, without ever storing one. Each has the bits that [`matmul`] gives it. They
-/// are taken in turn, and `joins` says of each how many of the latest unjoined sums are then added to it. Given how many
-/// rows the sum has, `wanted_rows` says which to make.
+/// are taken in turn, and `joins` says of each how many of the latest unjoined sums are then added to it.
 ///
 /// `None` unless they are all matrices with elements, whose products have one type and shape and are one leaf deep.
 pub fn sum_of_products(
     pairs: &[[Tensor; 2]],
     [transpose_a, transpose_b]: [bool; 2],
     joins: &[u32],
-    wanted_rows: impl FnOnce(usize) -> std::ops::Range<usize>,
 ) -> Result<Option<Tensor>> {
     let factors =
         pairs.iter().map(|[a, b]| [Factor::new(a, transpose_a, false), Factor::new(b, transpose_b, true)]);
@@ -109,17 +107,13 @@ pub fn sum_of_products(
     let room = sums::room_for(joins.iter().copied()).filter(|_| joins.len() == pairs.len());
     let mut room =
         Tensor::scratch(dtype, &[room.ok_or_else(|| mismatch!("the joins do not make one sum"))?])?;
-    let rows = wanted_rows(rows);
-    let mut output = Tensor::scratch(dtype, &[rows.len(), columns])?;
-    if rows.is_empty() {
-        return Ok(Some(output));
-    }
+    let mut output = Tensor::scratch(dtype, &[rows, columns])?;
     for_type!(numbers, dtype, |T| {
         let tiles = T::tiles();
         let copies: Vec<_> =
             factors.iter().map(|[_, b]| tiles.densified(b.matrix(0))).collect::<Result<_>>()?;
         let terms = factors.iter().zip(&copies).zip(joins).map(|(([a, b], copy), &joins)| Term {
-            a: a.matrix(0).some_rows(rows.clone()),
+            a: a.matrix(0),
             b: copy.as_ref().map_or(b.matrix(0), Matrix::of),
             joins,
         });

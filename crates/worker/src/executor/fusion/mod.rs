@@ -79,17 +79,15 @@ impl Tables {
                 let steady = steady.get_or_insert_with(|| forms.clone());
                 steady
                     .iter_mut()
-                    .zip(&forms)
-                    .filter(|(kept, form)| kept != form)
+                    .zip(forms)
+                    .filter(|(kept, form)| *kept != form)
                     .for_each(|(kept, _)| *kept = None);
                 *steps += 1;
                 if *steps >= WATCHED_STEPS << self.wrong_guesses {
                     for (slot, constant) in self.plain.instructions.iter().filter_map(as_constant) {
                         steady[slot.index()] = Some(Form::of(constant));
                     }
-                    let least = if crate::knob(0) == 0 { usize::MAX } else { crate::knob(0) as usize };
-                    let divided = super::pieces::divide(&self.plain, &forms, least);
-                    let fused = grouping::fuse(divided.as_ref().unwrap_or(&self.plain), steady).or(divided);
+                    let fused = grouping::fuse(&self.plain, steady);
                     self.stage = Stage::Settled(fused.map_or_else(|| self.plain.clone(), Arc::new));
                 }
             }
