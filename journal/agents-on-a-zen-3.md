@@ -21,7 +21,7 @@ So the idle quarter is the way through the *last* compute agent, shard and param
 
 ## Levers
 
-These are medians and ranges of six blocks. The switches are in the commit "Try levers for the agents behind switches".
+These are medians and ranges of six blocks. The last row is in the commit "Try making each machine's piece just before its send".
 
 | | ms a step | Agents' core-ms | Outcome |
 |---|---|---|---|
