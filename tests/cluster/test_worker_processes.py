@@ -58,6 +58,19 @@ def crowded_cluster():
         yield cluster
 
 
+def lookups_on_six_tasks(session):
+    g = sw.Graph()
+    table = g.variable("table", (2000, 16), init=sw.init.uniform(-1, 1), shards=3)
+    counter = g.variable("counter", (), "int64")
+
+    def tower():
+        return sw.square(table[sw.random.integers((64,), 0, 2000, seed=1, counter=counter)] - 1)
+
+    with g.place(task=[f"compute-{number}" for number in range(6)]):
+        losses = sw.replicate(tower, 6)()
+    return session.compile({}, [sw.optim.Adagrad(0.1).minimize(losses.mean()), counter.add(1)])
+
+
 def sleeps_on_some_links(agent):
     """An agent that hears them all sleeps in `epoll_wait` instead."""
     function = Path(f"/proc/{agent.pid}/wchan").read_text()
@@ -65,22 +78,26 @@ def sleeps_on_some_links(agent):
 
 
 @pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP])
-def test_steps_go_on_when_the_one_peer_that_an_agent_listens_to_is_struck(crowded_cluster, harm):
+def test_steps_go_on_when_a_peer_of_an_agent_that_listens_to_few_is_struck(crowded_cluster, harm):
     with crowded_cluster.session() as session:
-        trainer, futures = Trainer(session), []
+        step, futures = lookups_on_six_tasks(session), []
         holder, victim, _ = crowded_cluster.nodes("agent")
 
         def is_deaf_to_the_rest():
             if len(futures) < 100 or futures[-100].done():
-                futures.extend(trainer.submit(len(futures), len(futures) + 100))
+                futures.extend(step.submit() for _ in range(100))
             return sleeps_on_some_links(holder)
 
         eventually(is_deaf_to_the_rest, interval=0.001)
         signals.send(victim.pid, harm)
-        futures += trainer.submit(len(futures), len(futures) + 100)
+        futures.extend(step.submit() for _ in range(100))
         assert futures[-1].result().step == len(futures)
         assert session.losses() == []
-        assert state(session) == state_after(len(futures))
+        with sw.serial() as serial:
+            replay = lookups_on_six_tasks(serial)
+            for _ in futures:
+                replay.run()
+            assert state(session) == state(serial)
 
 
 def on_each(session, tasks):
