@@ -12,14 +12,13 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use openraft::Instant;
 use openraft::raft::TransferLeaderRequest;
 use stepwise_transport::{Receiver, Security, Sender, Service, connect};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::Machine;
-use crate::incarnation::Incarnation;
+use crate::incarnation::{Incarnation, silence};
 use crate::raft::{IncarnationId, Metrics, random_id};
 use crate::rpc::{Reply, Request};
 
@@ -75,11 +74,6 @@ pub(crate) async fn watch_leader<M: Machine>(
             () = follow(incarnation, leader, &member_slot.address, contact) => {}
         }
     }
-}
-
-/// How long it has been since this follower heard from its leader.
-pub(crate) fn silence(metrics: &Metrics) -> Option<Duration> {
-    metrics.last_leader_contact.map(|contact| contact.into_inner().elapsed())
 }
 
 /// Sends keepalives until the caller hangs up, even while this thread is busy.

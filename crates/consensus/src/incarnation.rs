@@ -11,11 +11,14 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftStateMachine;
 use stepwise_transport::Security;
 
+use crate::Machine;
 use crate::disk::{Change, Writer};
 use crate::format::Format;
-use crate::raft::{self, Group, IncarnationId, Log, Metrics, Network, Raft, Replica, Types, Vote};
+use crate::raft::log::Log;
+use crate::raft::machine::{Raft, Replica};
+use crate::raft::network::Network;
+use crate::raft::{self, Group, IncarnationId, Metrics, Types, Vote};
 use crate::rpc::{Bootstrap, Running};
-use crate::{Machine, failover};
 
 /// Word from a leader, or from a quorum, counts as recent for this long.
 const RECENT: Duration = Duration::from_millis(1200);
@@ -83,7 +86,7 @@ impl<M: Machine> Incarnation<M> {
     /// Whether it votes, and could acknowledge an entry now.
     pub fn is_working_voter(&self) -> bool {
         let metrics = self.metrics();
-        let is_led = leads(&metrics) || failover::silence(&metrics).is_some_and(|it| it < OUT_OF_TOUCH);
+        let is_led = leads(&metrics) || silence(&metrics).is_some_and(|it| it < OUT_OF_TOUCH);
         votes(&metrics) && is_led && self.writer.delay() < OUT_OF_TOUCH
     }
 
@@ -125,4 +128,9 @@ pub(crate) fn has_leader(metrics: &Metrics) -> bool {
 pub(crate) fn votes(metrics: &Metrics) -> bool {
     metrics.running_state.is_ok()
         && metrics.committed_membership_config.voter_ids().any(|voter| voter == metrics.id)
+}
+
+/// How long it has been since this follower heard from its leader.
+pub(crate) fn silence(metrics: &Metrics) -> Option<Duration> {
+    metrics.last_leader_contact.map(|contact| contact.into_inner().elapsed())
 }

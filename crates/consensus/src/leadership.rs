@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use crate::Machine;
 use crate::format::append_record;
 use crate::incarnation::{Incarnation, leads};
+use crate::raft::machine::Event;
 use crate::raft::{Batch, addresses};
 use crate::rejoin::{Discovery, Until};
 
@@ -29,21 +30,6 @@ const CHECKS_WITHOUT_QUORUM: u32 = 12;
 const VERSION_CHECK: Duration = Duration::from_secs(1);
 /// An entry takes no more records once it is this large.
 const BATCH_BYTES: usize = 1 << 20;
-
-/// What a leader is told.
-#[derive(Debug)]
-pub enum Event<Output> {
-    /// The next records are durable on a quorum, and gave these.
-    Applied(Vec<Output>),
-    /// A quorum still followed this leader at some time after [`Leadership::confirm`] was called.
-    Confirmed,
-    /// The members' addresses are now these.
-    Members(Vec<String>),
-    /// Every member reads this version of the log, so a record may raise the state's [version](Machine::version) to it.
-    Readable(u16),
-    /// The leadership is over. Of the records not yet applied, some prefix may still commit.
-    Ended,
-}
 
 /// The right to propose records. The caller bounds its queues, by limiting what it has proposed and not yet
 /// seen applied.

@@ -29,13 +29,14 @@ mod rejoin;
 mod rpc;
 mod server;
 
+pub use error::{Error, Result};
+pub use leadership::Leadership;
+pub use node::{Config, Node};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stepwise_encoding::layout::Layouts;
 
-pub use error::{Error, Result};
-pub use leadership::{Event, Leadership};
-pub use node::{Config, Node};
+pub use self::raft::machine::Event;
 
 /// The state that the log builds. A snapshot is the serde form of a clone, so cloning should be cheap.
 pub trait Machine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {

@@ -3,15 +3,15 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use stepwise_transport::{Connection, Security};
+use stepwise_transport::Security;
 use tokio::sync::{Mutex, watch};
 
 use crate::disk::{Disk, Label, OldLog, off_thread};
 use crate::format::Format;
-use crate::incarnation::{Incarnation, JoinMode, leads};
+use crate::incarnation::{Incarnation, JoinMode, leads, silence};
 use crate::raft::{IncarnationId, random_id};
 use crate::rpc::{PeerStatus, Stage};
-use crate::{Error, Leadership, Machine, Result, failover, member_slots, rejoin, server};
+use crate::{Error, Leadership, Machine, Result, failover, member_slots};
 
 /// How to run one member.
 #[derive(Clone, Debug)]
@@ -114,16 +114,6 @@ impl<M: Machine> Node<M> {
         self.incarnation().is_ok_and(|incarnation| incarnation.is_working_voter())
     }
 
-    /// Gets this member into its cluster and keeps it there. Never returns.
-    pub async fn run(&self) -> std::convert::Infallible {
-        rejoin::supervise(self).await
-    }
-
-    /// Answers another master or an operator, until the connection ends.
-    pub async fn serve(&self, connection: Connection) {
-        server::serve(self, connection).await;
-    }
-
     /// Waits until this member leads and has applied everything proposed before. Drop one [`Leadership`]
     /// before asking for the next.
     pub async fn lead(&self) -> Leadership<M> {
@@ -144,7 +134,7 @@ impl<M: Machine> Node<M> {
         let Ok(incarnation) = self.incarnation() else { return self.found_leader.borrow().clone() };
         let metrics = incarnation.metrics();
         let is_heard =
-            leads(&metrics) || failover::silence(&metrics).is_some_and(|it| it < 2 * failover::LEAST_SILENCE);
+            leads(&metrics) || silence(&metrics).is_some_and(|it| it < 2 * failover::LEAST_SILENCE);
         let leader = metrics.current_leader.filter(|_| is_heard)?;
         Some(metrics.membership_config.get_node(&leader)?.address.clone())
     }

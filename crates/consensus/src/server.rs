@@ -4,21 +4,25 @@ use bytes::Bytes;
 use stepwise_transport::Connection;
 
 use crate::incarnation::{JoinMode, has_leader};
-use crate::raft::{Raft, Snapshot};
+use crate::raft::Snapshot;
+use crate::raft::machine::Raft;
 use crate::rpc::{RaftCall, Reply, Request};
 use crate::{Error, Machine, Node, Result, failover, member_slots, rejoin};
 
-pub(crate) async fn serve<M: Machine>(node: &Node<M>, connection: Connection) {
-    let (mut sender, mut receiver) = connection.split::<Result<Reply, String>, Request>();
-    let mut chunks = Vec::new();
-    while let Ok(request) = receiver.recv().await {
-        if matches!(request, Request::Keepalives(id) if node.incarnation().is_ok_and(|incarnation| incarnation.id == id))
-        {
-            return failover::send_keepalives(sender, receiver, &node.notes).await;
-        }
-        let reply = answer(node, request, &mut chunks).await.map_err(|error| error.to_string());
-        if sender.send(&reply).await.is_err() {
-            return;
+impl<M: Machine> Node<M> {
+    /// Answers another master or an operator, until the connection ends.
+    pub async fn serve(&self, connection: Connection) {
+        let (mut sender, mut receiver) = connection.split::<Result<Reply, String>, Request>();
+        let mut chunks = Vec::new();
+        while let Ok(request) = receiver.recv().await {
+            if matches!(request, Request::Keepalives(id) if self.incarnation().is_ok_and(|incarnation| incarnation.id == id))
+            {
+                return failover::send_keepalives(sender, receiver, &self.notes).await;
+            }
+            let reply = answer(self, request, &mut chunks).await.map_err(|error| error.to_string());
+            if sender.send(&reply).await.is_err() {
+                return;
+            }
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::cluster::members::Members;
 use crate::cluster::shard_bytes::ShardBytes;
 use crate::durability::{Audit, Fence, Gate, Leases};
 use crate::health::Health;
-use crate::io::{Effect, StoreCall, StoreCallId};
+use crate::io::{Effect, StoreCallId};
 use crate::late_calls::LateCalls;
 use crate::outbox::Outbox;
 use crate::parcels::Parcels;
@@ -29,6 +29,7 @@ use crate::sharing::lone_turn::LoneTurn;
 use crate::sharing::precedence::Precedence;
 use crate::sharing::tenants::Tenants;
 use crate::sharing::upkeep::Upkeep;
+use crate::store_jobs::StoreCall;
 
 #[derive(Debug)]
 pub(super) struct Context {

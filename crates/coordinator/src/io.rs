@@ -1,18 +1,16 @@
 //! What goes into a [`Coordinator`](crate::Coordinator), and what comes out.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use stepwise_ledger::format::{Decoded, Flaw, Manifest};
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::{Applied, Record};
 use stepwise_protocol::client::{CallId, Error, Reply, Request, Subject};
 use stepwise_protocol::control::{Command, Report};
-use stepwise_protocol::{Part, Piece, StoreId, StoreIdentity};
 use stepwise_tensor::id;
 
 use crate::planner::job::{PlanJob, Planned};
-use crate::store_jobs::{Comparison, StoreJob};
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 id! {
     /// A client's or an agent's connection. The driver never uses one twice, and numbers them in the order in which they were
@@ -87,63 +85,6 @@ pub enum Effect {
     /// The log has gone on without this coordinator. Drop it and close all its connections; then, if this
     /// master still leads, make another from the ledger.
     Resign,
-}
-
-/// A call to the checkpoint store. Paths are relative to its root, with `/` between their parts.
-#[derive(Clone, Debug, PartialEq)]
-pub enum StoreCall {
-    /// Asks for the store's identity, and gives it this one if it has none.
-    Identify(StoreId),
-    /// Only asks. Every call but these two means the files of [`Coordinator::store_identity`](crate::Coordinator::store_identity),
-    /// and must fail unless the store shows that.
-    ReadIdentity,
-    /// Durably writes an object, only if there is none at the path.
-    Create(String, Vec<u8>),
-    /// Durably writes a part, replacing any at the path.
-    WritePart(String, Piece),
-    /// Durably writes a part again, only if the piece gives the very bytes that it had. Answered by [`StoreOutput::Created`].
-    RewritePart(Part, Piece),
-    /// Reads an object.
-    Get(String),
-    /// Reads a file of history, and packs it. That takes too long for the coordinator's thread. A file that is absent gives [`StoreOutput::Got`].
-    GetHistory(String),
-    /// Names every object whose path starts with this, at any depth.
-    List(String),
-    /// Names the folders directly under this one, each with its `/`. Some may be empty.
-    ListFolders(String),
-    /// Like [`Self::List`], for the files of every life and under their real names.
-    ListAllLives(String),
-    /// Removes objects. One that is absent is no error.
-    Delete(Vec<String>),
-    /// Other calls, with work before and after them that takes too long for the coordinator's thread.
-    Job(StoreJob),
-}
-
-/// What a [`StoreCall`] gave.
-#[derive(Clone, Debug, PartialEq)]
-pub enum StoreOutput {
-    /// The identity that the store has, if it has one.
-    Identified(Option<StoreIdentity>),
-    /// Whether the object was written: false if there was one already, or if the piece was not the part's.
-    Created(bool),
-    /// The part is durable.
-    Written(Part),
-    /// The object, if there is one.
-    Got(Option<Vec<u8>>),
-    /// The stretches in the file of history.
-    History(Vec<Packed>),
-    /// The object is there, but can never be read, for this reason.
-    Unreadable(Flaw),
-    /// Whole paths, in any order.
-    Listed(Vec<String>),
-    /// They are gone.
-    Deleted,
-    /// A manifest, with what its indexes hold.
-    Manifest(Box<Decoded>),
-    /// A listing that has been compared with a workspace.
-    Compared(Arc<Comparison>),
-    /// The paths that were looked for and are not there.
-    Missing(Vec<String>),
 }
 
 impl StoreOutput {

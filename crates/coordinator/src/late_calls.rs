@@ -10,8 +10,8 @@ use std::time::Duration;
 use stepwise_ledger::manifest::FENCES;
 use stepwise_ledger::workspace::Metadata;
 
-use crate::io::{StoreCall, StoreCallId};
-use crate::store_jobs::StoreJob;
+use crate::io::StoreCallId;
+use crate::store_jobs::{StoreCall, StoreJob};
 
 /// A small call to the store is made again each time that it has gone unanswered for this long.
 const CALL_AGAIN_AFTER: Duration = Duration::from_secs(2);

@@ -47,7 +47,7 @@ mod workspace;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-pub use io::{ConnectionId, Effect, Input, StoreCall, StoreCallId, StoreOutput};
+pub use io::{ConnectionId, Effect, Input, StoreCallId};
 pub use planner::job::{PlanClaim, PlanJob, Planned};
 pub use settings::{Leadership, Settings};
 pub use sharing::strikes::Payer;
@@ -58,11 +58,12 @@ use stepwise_protocol::{ClusterId, StoreIdentity, WorkspaceId, without_file_name
 pub use store_jobs::{Comparison, StoreJob};
 
 use self::cluster::members::Machine;
-use self::connections::clients::{Binding, Client};
+use self::connections::client::{Binding, Client};
 use self::context::Context;
 use self::durability::ClusterDurability;
 use self::outbox::Caller;
 use self::shards::HomeFinder;
+pub use self::store_jobs::{StoreCall, StoreOutput};
 use self::workspace::Workspace;
 
 /// How often a coordinator wants an [`Input::Tick`].

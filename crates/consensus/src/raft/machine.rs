@@ -11,9 +11,26 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::{Entry, LogId, Snapshot, SnapshotMeta, Types, addresses, entry_bytes, term_of};
+use crate::Machine;
 use crate::disk::{Writer, off_thread};
 use crate::format::{Format, encode_state};
-use crate::{Event, Machine};
+
+pub(crate) type Raft<M> = openraft::Raft<Types, Replica<M>>;
+
+/// What a leader is told.
+#[derive(Debug)]
+pub enum Event<Output> {
+    /// The next records are durable on a quorum, and gave these.
+    Applied(Vec<Output>),
+    /// A quorum still followed this leader at some time after [`Leadership::confirm`] was called.
+    Confirmed,
+    /// The members' addresses are now these.
+    Members(Vec<String>),
+    /// Every member reads this version of the log, so a record may raise the state's [version](Machine::version) to it.
+    Readable(u16),
+    /// The leadership is over. Of the records not yet applied, some prefix may still commit.
+    Ended,
+}
 
 #[derive(Clone)]
 pub(crate) struct Replica<M: Machine> {

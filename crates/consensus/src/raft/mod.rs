@@ -1,8 +1,8 @@
 //! What openraft needs from us: types, timing, a log store, a state machine and a network.
 
-mod log;
-mod machine;
-mod network;
+pub mod log;
+pub mod machine;
+pub mod network;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -11,10 +11,6 @@ use std::hash::{BuildHasher, RandomState};
 use bytes::Bytes;
 use openraft::alias;
 use serde::{Deserialize, Serialize};
-
-pub(crate) use log::Log;
-pub(crate) use machine::Replica;
-pub(crate) use network::Network;
 
 openraft::declare_raft_types!(
     pub(crate) Types:
@@ -26,7 +22,6 @@ openraft::declare_raft_types!(
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, IncarnationId>,
 );
 
-pub(crate) type Raft<M> = openraft::Raft<Types, Replica<M>>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Membership = alias::MembershipOf<Types>;

@@ -28,28 +28,31 @@ const OVERDUE: Duration = Duration::from_secs(10);
 /// How often a waiting master says why it waits.
 const REMINDER: Duration = Duration::from_secs(5);
 
-pub(crate) async fn supervise<M: Machine>(node: &Node<M>) -> Infallible {
-    loop {
-        let incarnation = match node.phase() {
-            Phase::Running(incarnation) => incarnation,
-            Phase::Waiting(id, _) => {
-                enter(node, id).await;
-                continue;
+impl<M: Machine> Node<M> {
+    /// Gets this member into its cluster and keeps it there. Never returns.
+    pub async fn run(&self) -> Infallible {
+        loop {
+            let incarnation = match self.phase() {
+                Phase::Running(incarnation) => incarnation,
+                Phase::Waiting(id, _) => {
+                    enter(self, id).await;
+                    continue;
+                }
+            };
+            tracing::info!(
+                incarnation = incarnation.id,
+                history_id = incarnation.group.history_id,
+                "entered the masters' group"
+            );
+            let reason = tokio::select! {
+                reason = look_after(self, &incarnation) => reason,
+                never = failover::watch_leader(&incarnation, &self.config.security, &self.notes) => match never {},
+            };
+            tracing::warn!(incarnation = incarnation.id, reason, "starting a new incarnation");
+            if let Err(error) = self.end_incarnation(incarnation.id).await {
+                tracing::error!(%error, "cannot read the log back");
+                tokio::time::sleep(REMINDER).await;
             }
-        };
-        tracing::info!(
-            incarnation = incarnation.id,
-            history_id = incarnation.group.history_id,
-            "entered the masters' group"
-        );
-        let reason = tokio::select! {
-            reason = look_after(node, &incarnation) => reason,
-            never = failover::watch_leader(&incarnation, &node.config.security, &node.notes) => match never {},
-        };
-        tracing::warn!(incarnation = incarnation.id, reason, "starting a new incarnation");
-        if let Err(error) = node.end_incarnation(incarnation.id).await {
-            tracing::error!(%error, "cannot read the log back");
-            tokio::time::sleep(REMINDER).await;
         }
     }
 }

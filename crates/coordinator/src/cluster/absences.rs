@@ -3,7 +3,7 @@
 //! Masters share no clock, so the log has lengths of time and not moments. The time with no leader is left out, which
 //! only makes a grace longer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_ledger::change::Change;
@@ -17,13 +17,6 @@ const RECORD_EVERY: Duration = Duration::from_secs(1);
 /// The grace for a machine that has missed the start of the term, when going on without it loses nothing, or it has
 /// had its grace from earlier leaders. If the shards of all workspaces do not fit, more machines are awaited for as long.
 pub(crate) const LEAST_GRACE: Duration = Duration::from_secs(6);
-
-#[derive(Debug, Default)]
-pub(crate) struct Absences {
-    /// What earlier leaders had counted, for the tasks that have not been usable since.
-    inherited: BTreeMap<TaskId, Duration>,
-    recorded_at: Duration,
-}
 
 impl Context {
     pub fn inherit_absences(&mut self) {

@@ -1,22 +1,19 @@
 //! The parts of large plans that machines have kept from before their present connections.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use stepwise_program::MachineId;
 use stepwise_protocol::WorkspaceId;
-use stepwise_protocol::control::{Command, KeptPlan};
-
-use crate::context::Context;
-
-/// Machines are told to forget them this long into a term, times the cluster's slack. A step that has not been asked for by then
-/// was not running.
-const KEPT_FOR: Duration = Duration::from_secs(4);
+use stepwise_protocol::control::KeptPlan;
 
 #[derive(Debug, Default)]
 pub(crate) struct KeptPlans(BTreeMap<MachineId, Vec<KeptPlan>>);
 
 impl KeptPlans {
+    pub fn take_all(&mut self) -> BTreeMap<MachineId, Vec<KeptPlan>> {
+        std::mem::take(&mut self.0)
+    }
+
     pub fn note(&mut self, machine: MachineId, kept: Vec<KeptPlan>) {
         self.0.insert(machine, kept);
     }
@@ -34,16 +31,5 @@ impl KeptPlans {
     pub fn of(&self, workspace: WorkspaceId) -> impl Iterator<Item = (MachineId, &KeptPlan)> {
         let all = self.0.iter().flat_map(|(&machine, kept)| kept.iter().map(move |kept| (machine, kept)));
         all.filter(move |(machine, kept)| kept.workspace == workspace && kept.machine == *machine)
-    }
-}
-
-impl Context {
-    pub fn expire_kept_plans(&mut self) {
-        if self.now >= KEPT_FOR * self.slack().factor() {
-            for (machine, kept) in std::mem::take(&mut self.members.kept_plans.0) {
-                let workspaces = BTreeSet::from_iter(kept.iter().map(|kept| kept.workspace));
-                workspaces.into_iter().for_each(|id| self.command(machine, Command::ForgetKeptPlans(id)));
-            }
-        }
     }
 }

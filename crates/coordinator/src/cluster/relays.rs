@@ -6,9 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_program::MachineId;
-use stepwise_protocol::control::{Command, RelayRole};
-
-use crate::context::Context;
 
 #[derive(Debug, Default)]
 pub(crate) struct Relays {
@@ -44,7 +41,7 @@ impl Relays {
     }
 
     /// Gives the machine's relay, unless there is room for it to be one itself.
-    fn add(&mut self, machine: MachineId, most_relays: usize) -> Option<MachineId> {
+    pub fn add(&mut self, machine: MachineId, most_relays: usize) -> Option<MachineId> {
         if self.members.len() < most_relays.max(1) {
             self.members.insert(machine, BTreeSet::new());
             return None;
@@ -56,43 +53,12 @@ impl Relays {
     }
 
     /// Gives the machine's relay if it was a member, and its members if it was a relay.
-    fn remove(&mut self, machine: MachineId) -> (Option<MachineId>, BTreeSet<MachineId>) {
+    pub fn remove(&mut self, machine: MachineId) -> (Option<MachineId>, BTreeSet<MachineId>) {
         self.watched.remove(&machine);
         let relay = self.relay_of.remove(&machine);
         relay.and_then(|relay| self.members.get_mut(&relay)).map(|members| members.remove(&machine));
         let orphans = self.members.remove(&machine).unwrap_or_default();
         self.relay_of.retain(|_, relay| *relay != machine);
         (relay, orphans)
-    }
-}
-
-impl Context {
-    /// Finds a place for a machine that has just joined.
-    pub fn join_relays(&mut self, machine: MachineId) {
-        if let Some(relay) = self.members.relays.add(machine, self.settings.most_relays) {
-            self.send_relay_role(relay);
-            self.send_relay_role(machine);
-        }
-    }
-
-    /// Forgets a machine that has been lost, and finds other places for its members.
-    pub fn leave_relays(&mut self, machine: MachineId) {
-        let (relay, orphans) = self.members.relays.remove(machine);
-        let mut changed = BTreeSet::from_iter(relay);
-        for orphan in orphans {
-            changed.extend(self.members.relays.add(orphan, self.settings.most_relays));
-            changed.insert(orphan);
-        }
-        changed.into_iter().for_each(|machine| self.send_relay_role(machine));
-    }
-
-    fn send_relay_role(&mut self, machine: MachineId) {
-        let (relays, machines) = (&self.members.relays, &self.members.machines);
-        let located = |peer: MachineId| (peer, machines[peer.index()].address.clone());
-        let role = match relays.relay_of(machine) {
-            Some(relay) => RelayRole::Member(located(relay)),
-            None => RelayRole::Relay(relays.members_of(machine).map(located).collect()),
-        };
-        self.command(machine, Command::Relay(role));
     }
 }

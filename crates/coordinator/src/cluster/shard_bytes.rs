@@ -9,8 +9,6 @@ use stepwise_program::TaskId;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::coverage::count_work;
 
-use crate::context::Context;
-
 /// Each workspace's part is counted again when it is next wanted, after a change that could have moved a copy.
 #[derive(Debug, Default)]
 pub(crate) struct ShardBytes {
@@ -36,7 +34,7 @@ impl ShardBytes {
         }
     }
 
-    fn by_task(&mut self, ledger: &Ledger) -> BTreeMap<TaskId, u64> {
+    pub(super) fn by_task(&mut self, ledger: &Ledger) -> BTreeMap<TaskId, u64> {
         while let Some(id) = self.stale.pop_first() {
             self.forget(id);
             ledger.workspaces.get(&id).into_iter().for_each(|state| self.count(id, state));
@@ -64,17 +62,5 @@ impl ShardBytes {
             *all_bytes += bytes;
             *workspaces += 1;
         }
-    }
-}
-
-impl Context {
-    /// The memory that shards take on each task that has any, in every workspace.
-    pub fn shard_bytes(&self) -> BTreeMap<TaskId, u64> {
-        self.shard_bytes.borrow_mut().by_task(&self.ledger)
-    }
-
-    /// Panics if a change has moved a copy unnoticed.
-    pub fn assert_shard_bytes(&self) {
-        assert_eq!(self.shard_bytes(), ShardBytes::new(&self.ledger).by_task(&self.ledger));
     }
 }

@@ -6,23 +6,16 @@ use std::time::Duration;
 use stepwise_ledger::Ledger;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{Error, Open, Priority};
-use stepwise_protocol::limits::{Exceeded, Limit};
+use stepwise_protocol::limits::Limit;
 
+use super::client::{Access, Binding, Client};
 use crate::Coordinator;
-use crate::connections::clients::{Binding, Client};
 use crate::context::Context;
 use crate::io::{ConnectionId, Effect};
 use crate::outbox::Caller;
 
 /// How long a connection beyond its user's limit is kept, so that it can be told why.
 const TIME_TO_BE_TOLD: Duration = Duration::from_secs(2);
-
-/// What the leader has settled about one connection.
-#[derive(Debug, Default)]
-pub(crate) struct Access {
-    /// If it came when its user had too many: what to tell it, and when to close it.
-    excess: Option<(Exceeded, Duration)>,
-}
 
 impl Access {
     pub fn check(&self, cx: &Context, user: Option<&str>) -> Result<(), Error> {

@@ -1,6 +1,5 @@
 //! Clients' connections, and the opening of sessions.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_ledger::change::Change;
@@ -8,12 +7,12 @@ use stepwise_ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{
-    Allowance, CallId, Error, FIRST_UNASKED_PING, NEWS, Open, Progress, Reply, Request, SessionId, Subject,
-    Work,
+    Allowance, CallId, Error, FIRST_UNASKED_PING, NEWS, Open, Progress, Reply, Request, Subject, Work,
 };
 
+use super::client::{Binding, Client};
 use crate::Coordinator;
-use crate::connections::access::{Access, describe_damage};
+use crate::connections::access::describe_damage;
 use crate::io::{ConnectionId, Effect};
 use crate::outbox::Caller;
 use crate::settings::NAME_BYTES;
@@ -23,48 +22,6 @@ use crate::workspace::Workspace;
 const FENCE_WAIT: Duration = Duration::from_secs(1);
 /// How long a new session waits to learn whether its workspace is about to roll back.
 const INVENTORY_WAIT: Duration = Duration::from_secs(5);
-
-#[derive(Debug)]
-pub(crate) struct Client {
-    pub user: Option<String>,
-    pub access: Access,
-    pub binding: Binding,
-    /// Its unanswered calls that are about the cluster, and so need no witness.
-    pub cluster_calls: BTreeSet<CallId>,
-    /// How many of its other calls have no answer yet.
-    pub unanswered: usize,
-    /// Whether its `Open` has made a workspace or a run.
-    has_begun_opening: bool,
-    /// Steps come in order, so any that has yet to arrive has this id or a later one.
-    next_step: CallId,
-    /// When its last request came.
-    pub heard_at: Duration,
-}
-
-impl Client {
-    pub fn new(user: Option<String>, access: Access) -> Self {
-        Self {
-            user,
-            access,
-            binding: Binding::None,
-            cluster_calls: BTreeSet::new(),
-            unanswered: 0,
-            has_begun_opening: false,
-            next_step: CallId(0),
-            heard_at: Duration::ZERO,
-        }
-    }
-}
-
-#[derive(Debug)]
-pub(crate) enum Binding {
-    None,
-    /// Its `Open`, which arrived at this time, has to wait.
-    Opening(Caller, Open, Duration),
-    Session(WorkspaceId, SessionId),
-    /// Its session has ended, because the workspace is no longer shared with its user.
-    Unshared(WorkspaceId),
-}
 
 /// Who pays for the opening of a session.
 fn opener(user: Option<&str>, open: &Open) -> Subject {

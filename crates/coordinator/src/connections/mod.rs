@@ -6,9 +6,11 @@
 
 mod access;
 mod agents;
+pub(crate) mod client;
 pub mod clients;
 mod masters;
 mod notices;
 mod parcels;
+mod standing_orders;
 mod status;
 mod watchers;

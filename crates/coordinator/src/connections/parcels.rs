@@ -8,7 +8,7 @@ use stepwise_protocol::client::{Error, MOST_COLLECTED};
 use stepwise_protocol::control::ChoreOutput;
 use stepwise_protocol::parcel::{Item, ParcelId, Purpose, absent_layouts};
 
-use super::clients::Binding;
+use super::client::Binding;
 use crate::Coordinator;
 use crate::io::ConnectionId;
 

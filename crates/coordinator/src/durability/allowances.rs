@@ -18,13 +18,12 @@ use stepwise_protocol::client::{Allowance, Error, Reply, Subject};
 
 use super::fence::FencedWrite;
 use super::garbage::sweep::{Garbage, Sweep, advance_sweeps};
-use super::replies::gate::{
-    Awaited, {self},
-};
+use super::replies::gate::{self, Awaited};
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{ConnectionId, StoreCall, StoreCallId, StoreOutput};
+use crate::io::{ConnectionId, StoreCallId};
 use crate::outbox::Caller;
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// The most requests that wait at once.
 const WAITING: usize = 1024;
@@ -90,7 +89,7 @@ impl AllowanceWriter {
         for request in self.requests.extract_if(.., |request| now - request.since >= patience) {
             cx.out.refuse(request.caller, Error::Unavailable(cx.store_trouble()));
         }
-        gate::give_up_on_store(cx, &Awaited::Allowances, patience);
+        gate::store::give_up_on_store(cx, &Awaited::Allowances, patience);
         if cx.fence.token().is_none() {
             return;
         }
@@ -104,7 +103,7 @@ impl AllowanceWriter {
                 Some(why) => {
                     cx.out.refuse(caller, Error::Unconfirmed(format!("the allowance is set, but {why}")))
                 }
-                None => gate::hold_for_store(cx, Awaited::Allowances, caller, Reply::Done, since),
+                None => gate::store::hold_for_store(cx, Awaited::Allowances, caller, Reply::Done, since),
             }
         }
         if let Some(serial) = newest_file(cx).filter(|_| self.reading.is_none() && now >= self.read_back_at) {

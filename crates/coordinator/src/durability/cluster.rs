@@ -15,13 +15,12 @@ use super::StoreResult;
 use super::allowances::AllowanceWriter;
 use super::fence::identity::Identification;
 use super::fence::regression::note_regression;
+use super::findings::distrust_log;
 use super::garbage::tombstones::Tombstones;
 use super::reconcile::audit::{self, Gaps};
 use super::reconcile::new_names::NewNames;
-use super::recovery::{Recovery, distrust_log};
-use super::replies::gate::{
-    Awaited, {self},
-};
+use super::recovery::Recovery;
+use super::replies::gate::{self, Awaited};
 use super::replies::memos::Memos;
 use crate::context::Context;
 use crate::io::{ConnectionId, StoreCallId};
@@ -175,7 +174,7 @@ impl ClusterDurability {
 
     /// Follows a workspace's removal from the ledger, and answers once it has a tombstone.
     pub fn finish_drop(&mut self, cx: &mut Context, id: WorkspaceId, folder: String, caller: Caller) {
-        gate::hold_for_store(cx, Awaited::Tombstone(folder), caller, Reply::Done, cx.now);
+        gate::store::hold_for_store(cx, Awaited::Tombstone(folder), caller, Reply::Done, cx.now);
         for &machine in cx.members.by_connection.values() {
             self.tombstones.release_witness(machine, id);
         }

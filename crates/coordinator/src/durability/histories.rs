@@ -10,18 +10,17 @@ use std::time::Duration;
 use stepwise_ledger::catalog::disown;
 use stepwise_ledger::change::{Change, Edit, RollBack};
 use stepwise_ledger::format::{Decoded, Flaw};
-use stepwise_ledger::manifest::{
-    ManifestName, {self},
-};
+use stepwise_ledger::manifest::{self, ManifestName};
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::workspace::Metadata;
 
 use super::fence::resign;
+use super::findings::{blind_generation, record_damage, record_fragments};
 use super::reconcile::failed_reads::FailedReads;
-use super::recovery::{blind_generation, record_damage, record_fragments};
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// Files of history that are read at once.
 const READS_IN_FLIGHT: usize = 16;

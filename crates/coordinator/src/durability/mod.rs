@@ -19,6 +19,7 @@
 mod allowances;
 mod cluster;
 mod fence;
+mod findings;
 mod garbage;
 mod histories;
 mod publisher;
@@ -30,16 +31,16 @@ mod workspace;
 use std::time::Duration;
 
 pub(super) use self::cluster::ClusterDurability;
-pub(super) use self::fence::Fence;
+pub(super) use self::fence::state::Fence;
+pub(super) use self::findings::blind_generation;
 pub(super) use self::garbage::leases::Leases;
 pub(super) use self::publisher::Unrecorded;
-pub(super) use self::reconcile::audit::Audit;
+pub(super) use self::reconcile::audit::state::Audit;
 pub(super) use self::reconcile::missing::record_damaged_parts;
 pub(super) use self::reconcile::new_names::describe_orphan;
-pub(super) use self::recovery::blind_generation;
 pub(super) use self::replies::gate::Gate;
 pub(super) use self::workspace::{Verdict, WorkspaceDurability};
-use crate::io::StoreOutput;
+use crate::store_jobs::StoreOutput;
 
 /// How soon a failed store is tried again.
 pub(super) const STORE_RETRY: Duration = Duration::from_secs(1);

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::format::{Indexes, encode_history, encode_manifest_with};
-use stepwise_ledger::manifest::{
-    ManifestName, RESERVED_STEPS, Serial, {self},
-};
+use stepwise_ledger::manifest::{self, ManifestName, RESERVED_STEPS, Serial};
 use stepwise_ledger::part_lists::PartList;
 use stepwise_ledger::saving::Repair;
 use stepwise_ledger::workspace::{Activity, Archive, WorkspaceState};
@@ -16,13 +14,11 @@ use stepwise_protocol::{StepNumber, WorkspaceId};
 use super::fence::FencedWrite;
 use super::garbage::sweep::Garbage;
 use super::reconcile::inspection::{Candidate, Inspector, Setback};
-use super::replies::gate::{
-    Awaited, {self},
-};
+use super::replies::gate::{self, Awaited};
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
-use crate::store_jobs::StoreJob;
+use crate::io::StoreCallId;
+use crate::store_jobs::{StoreCall, StoreJob, StoreOutput};
 use crate::wait::{BULK_BYTES, UNREPORTED};
 
 /// Changes that no one waits for are gathered for this long.
@@ -275,7 +271,7 @@ impl Publisher {
                 self.has_old_history = true;
                 self.long_history_at = None;
                 self.retry_at = cx.now + STORE_RETRY;
-                gate::give_up_on_write(cx, self.id);
+                gate::store::give_up_on_write(cx, self.id);
             }
         }
     }

@@ -4,35 +4,31 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::change::Change;
-use stepwise_ledger::format::{
-    Decoded, Flaw, {self},
-};
-use stepwise_ledger::fragments::Fragment;
+use stepwise_ledger::format::{self, Decoded, Flaw};
 use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::lives::Regression;
 use stepwise_ledger::manifest::{
-    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, RangeTombstone, {self},
+    self, ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, RangeTombstone,
 };
 use stepwise_ledger::workspace::Metadata;
-use stepwise_protocol::Generation;
 use stepwise_protocol::coverage::Probe;
 
 use super::allowances::adopt_allowances;
 use super::fence::claim::{Claim, Outcome, leave_lineage};
 use super::fence::regression::note_regression;
-use super::fence::resign;
+use super::findings::{distrust_log, record_damage};
 use super::histories::Histories;
-use super::reconcile::audit::{self, Expected, Gaps};
+use super::reconcile::audit::state::Expected;
+use super::reconcile::audit::{self, Gaps};
 use super::reconcile::failed_reads::FailedReads;
 use super::replies::memos::Memos;
 use super::{STORE_RETRY, StoreResult};
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// How long the workspaces that have been recovered wait for those with longer histories, before they are served without them.
 const HISTORIES_AWAITED: Duration = Duration::from_secs(1);
-/// A recovered workspace's variables and checkpoints go into the log in records of about this size.
-const BYTES_A_RECORD: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
@@ -247,21 +243,6 @@ impl Recovery {
     }
 }
 
-/// The generation that a rollback begins when it cannot know what it undoes.
-///
-/// The next one would do, since no session hears of a loss before a manifest has it. But if the store too has been
-/// put back from a backup, sessions may have acknowledged later ones, and they must still be told.
-pub fn blind_generation(cx: &Context, metadata: &Metadata) -> Generation {
-    metadata.generation().next().max(Generation(u64::from(cx.ledger.serial.token.0) * 1000))
-}
-
-/// Leaves it to the next coordinator to recover from the store. This one decides nothing more.
-pub(super) fn distrust_log(cx: &mut Context, witness: &str) {
-    tracing::error!("{witness} is ahead of the masters' log, so the cluster will recover from the store");
-    cx.record(Change::Recovered(false));
-    resign(cx);
-}
-
 /// Acts on the newest object of a stem. If it is a workspace's manifest, gives that, whose history is still to be read.
 fn take_in(
     cx: &mut Context,
@@ -308,26 +289,4 @@ fn take_in(
         return Ok(None);
     }
     Ok(Some(Decoded { metadata, lack }))
-}
-
-pub(super) fn record_damage(cx: &mut Context, stem: String, path: &str, flaw: &Flaw) {
-    let reason = format!("'{}' is damaged: {flaw}", cx.ledger.file_of(path));
-    tracing::error!(reason, "a workspace cannot be recovered");
-    let public_reason = (!matches!(flaw, Flaw::Damage(_))).then(|| flaw.to_string());
-    cx.record(Change::Damaged { stem, reason, public_reason });
-}
-
-/// Rule: no record grows with a recovered workspace, or the log could not take it and no workspace would be served.
-pub(super) fn record_fragments(cx: &mut Context, fragments: Vec<Fragment>) {
-    let (mut batch, mut bytes) = (Vec::new(), 0);
-    for fragment in fragments {
-        bytes += fragment.bytes();
-        batch.push(fragment);
-        if bytes >= BYTES_A_RECORD {
-            cx.record(Change::IncomingFragments(std::mem::take(&mut batch).into()));
-            cx.out.cut_record();
-            bytes = 0;
-        }
-    }
-    cx.record(Change::IncomingFragments(batch.into()));
 }

@@ -144,7 +144,7 @@ impl WorkspaceDurability {
     /// Answers once a manifest has all that is in the ledger now.
     pub fn reply_when_published(&mut self, cx: &mut Context, caller: Caller, reply: Reply) {
         self.publisher.note_change();
-        gate::hold_for_store(cx, Awaited::Workspace(self.id), caller, reply, cx.now);
+        gate::store::hold_for_store(cx, Awaited::Workspace(self.id), caller, reply, cx.now);
     }
 
     /// Takes a reply that has left the outbox, and so tells only of what is durable.
@@ -285,8 +285,8 @@ impl WorkspaceDurability {
         if !has_steps && cx.gate.awaits_store_since(&awaited).is_none() {
             self.rest_if_saved(cx);
         }
-        gate::give_up_on_store(cx, &awaited, 2 * cx.settings.patience);
-        gate::give_up_on_store(cx, &Awaited::Inspection(self.id), 2 * cx.settings.patience);
+        gate::store::give_up_on_store(cx, &awaited, 2 * cx.settings.patience);
+        gate::store::give_up_on_store(cx, &Awaited::Inspection(self.id), 2 * cx.settings.patience);
         let is_wanted = std::mem::take(&mut self.is_awaited)
             || cx.state(self.id).evaluations.held_after().is_some()
             || self.witnesses.need_store(cx)

@@ -4,20 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use stepwise_graph::{Cuts, GraphError, Origin, Step, TaskKind, VariableRef};
-use stepwise_ledger::shard_versions::ShardSubset;
-use stepwise_planner::{
-    Calibration, Cluster, Costs, Forecast, MemoryLimit, Model, Observation, Plan, Precedent, Request, Spent,
-};
-use stepwise_program::{Homes, MachineId, Placer, Standbys};
+use stepwise_graph::{GraphError, Origin, TaskKind, VariableRef};
+use stepwise_planner::{Calibration, Cluster, Costs, Forecast, Model, Observation, Plan, Request, Spent};
+use stepwise_program::{Homes, MachineId};
 use stepwise_protocol::client::{Priority, Subject};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{PlanId, WorkspaceId};
 use stepwise_tensor::cancel::CancelToken;
 use stepwise_trace::Trace;
 
-use crate::context::Context;
-use crate::planner::plan_limits::PlanLimits;
+use super::search::Search;
 use crate::planner::subsets::Reduction;
 
 /// Why a step is refused if its planning has panicked.
@@ -26,11 +22,11 @@ const FAILED: &str = "the planner failed on it, which is a bug";
 /// A call to the planner, with everything that it needs.
 #[derive(Debug)]
 pub struct PlanJob {
-    workspace: WorkspaceId,
-    payer: Subject,
-    claim: PlanClaim,
-    token: CancelToken,
-    work: Work,
+    pub(super) workspace: WorkspaceId,
+    pub(super) payer: Subject,
+    pub(super) claim: PlanClaim,
+    pub(super) token: CancelToken,
+    pub(super) work: Work,
 }
 
 /// What decides when a [`PlanJob`] has its turn.
@@ -61,36 +57,9 @@ impl Drop for CancelOnDrop {
 }
 
 #[derive(Debug)]
-enum Work {
+pub(super) enum Work {
     Search(Search),
     Review(Review),
-}
-
-/// Finds a plan for a step.
-#[derive(Debug)]
-pub(crate) struct Search {
-    /// Comes back with the outcome.
-    pub job: u64,
-    pub step: Arc<Step>,
-    pub limits: PlanLimits,
-    pub memory_limit: MemoryLimit,
-    /// Those that each of its variables really has.
-    pub cuts: Vec<Cuts>,
-    /// Links that work, but so badly that a plan should go round them if it can.
-    pub avoided_links: Vec<(MachineId, MachineId)>,
-    /// For each variable, the only shards that the plan may use, unless it may use all.
-    pub subsets: Vec<Option<ShardSubset>>,
-    pub placer: Placer,
-    pub homes: Vec<Option<Homes>>,
-    pub standbys: Vec<Standbys>,
-    pub cluster: Cluster,
-    /// The cluster as it would be if every fault healed.
-    pub whole: Cluster,
-    pub costs: Costs,
-    /// The plan to beat, if the step has one that would do.
-    pub incumbent: Option<Arc<Model>>,
-    /// The decisions behind the step's last plan, if that is to be repaired.
-    pub precedent: Option<Arc<Precedent>>,
 }
 
 /// Fits the costs to what a plan was seen to do.
@@ -129,51 +98,6 @@ pub(crate) struct Unplanned {
 }
 
 impl PlanJob {
-    pub(crate) fn search(
-        cx: &Context,
-        workspace: WorkspaceId,
-        search: Search,
-        bytes: u64,
-        is_needed: bool,
-        has_steps: bool,
-    ) -> Self {
-        let (tenant, priority) = (cx.tenant_id(workspace), cx.priority(workspace));
-        let claim = PlanClaim {
-            tenant,
-            priority,
-            is_outranked: cx.precedence.is_any_above(priority),
-            is_needed,
-            is_awaited: is_needed && has_steps,
-            bytes,
-        };
-        Self {
-            workspace,
-            payer: cx.payer_of(workspace),
-            claim,
-            token: CancelToken::default(),
-            work: Work::Search(search),
-        }
-    }
-
-    pub(crate) fn review(cx: &Context, workspace: WorkspaceId, review: Review) -> Self {
-        let (tenant, priority) = (cx.tenant_id(workspace), cx.priority(workspace));
-        let claim = PlanClaim {
-            tenant,
-            priority,
-            is_outranked: cx.precedence.is_any_above(priority),
-            is_needed: false,
-            is_awaited: false,
-            bytes: 0,
-        };
-        Self {
-            workspace,
-            payer: cx.payer_of(workspace),
-            claim,
-            token: CancelToken::default(),
-            work: Work::Review(review),
-        }
-    }
-
     pub(crate) fn cancel_on_drop(&self) -> CancelOnDrop {
         CancelOnDrop(self.token.clone())
     }
@@ -339,12 +263,16 @@ impl Search {
 #[cfg(test)]
 mod tests {
     use stepwise_graph::ops::Gather;
+    use stepwise_graph::{Cuts, Step};
     use stepwise_graph::{Graph, Op, Pure};
+    use stepwise_planner::MemoryLimit;
     use stepwise_planner::Task;
+    use stepwise_program::Placer;
     use stepwise_program::{TaskId, TaskSpec};
     use stepwise_tensor::{DType, Tensor};
 
     use super::*;
+    use crate::planner::plan_limits::PlanLimits;
 
     /// It is for a step in which each of one machine's 16 tasks takes an element of the same constant.
     fn search_with_constant(bytes: usize) -> Search {

@@ -9,7 +9,7 @@ use stepwise_graph::VariableRef;
 use stepwise_planner::Plan;
 use stepwise_program::{Homes, Standbys};
 
-use crate::planner::job::Search;
+use super::search::Search;
 
 /// What was hidden from the planner.
 pub(crate) struct Reduction(Vec<Hidden>);

@@ -8,7 +8,7 @@ use stepwise_program::Placer;
 use stepwise_protocol::work::{Meaning, hash};
 
 use super::feeds::Feeds;
-use super::variants::{Subsets, TouchedRows};
+use super::touched_rows::{Subsets, TouchedRows};
 use crate::planner::Fingerprint;
 
 /// What the planner needs for each operation and edge of each replica.

@@ -14,12 +14,10 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::work::hash;
 use stepwise_protocol::{VariableId, WorkspaceId};
 
-use super::installs::{Layout, PlanEntry};
-use super::patching::Base;
+use super::installation::Base;
+use super::installs::PlanEntry;
+use super::layout::{Binding, Layout};
 use crate::context::Context;
-
-/// One of a step's variables, and where it is.
-pub(super) type Binding = (VariableId, Homes, Standbys, Sharding);
 
 impl PlanEntry {
     /// What a large plan is installed under, so that the next leader can tell whether it still suits the step.

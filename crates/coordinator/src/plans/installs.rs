@@ -4,27 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::{Sharding, Variable};
-use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Plan, Precedent};
-use stepwise_program::{Homes, MachineId, MachinePlan, Program, TaskId};
+use stepwise_program::{MachineId, Program, TaskId};
 use stepwise_protocol::client::Explanation;
 use stepwise_protocol::control::{Command, Install, InstalledPart};
-use stepwise_protocol::{PlanId, VariableId, WorkspaceId};
+use stepwise_protocol::{PlanId, WorkspaceId};
 
 use super::Plans;
 use super::compiled::Compiled;
 use super::footprint::Footprint;
-use super::patching::Base;
-use super::planning::Refusal;
-use super::readiness::Blocker;
+use super::installation::{Base, Installation};
+use super::layout::Layout;
+use super::refusal::Refusal;
 use super::route::Route;
 use super::shortfalls::Shortfalls;
 use super::tuning::Tuning;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::health::MOST_LAGS_A_STEP;
-use crate::io::ConnectionId;
 use crate::planner::Fingerprint;
 use crate::shards::Shards;
 use crate::sharing::budget::Budget;
@@ -36,6 +33,19 @@ const LINGER: Duration = Duration::from_secs(2);
 const VARIANT_LINGER: Duration = Duration::from_secs(30);
 /// How long a plan runs one step at a time after it has run out of memory.
 const SINGLY_FOR: Duration = Duration::from_secs(60);
+
+/// One thing that a step was found to be waiting for, and when.
+///
+/// Every machine's every answer dirties the workspace, and a full look goes through all machines and shards. So until
+/// this one thing has come, the next look waits for a tick.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Blocker(pub Awaited, pub Duration);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Awaited {
+    Planner,
+    Machine(MachineId),
+}
 
 #[derive(Debug)]
 pub(super) struct PlanEntry {
@@ -55,69 +65,6 @@ pub(super) struct PlanEntry {
     pub(super) base: Option<Base>,
     pub(super) blocker: Option<Blocker>,
     pub(super) wanted_at: Duration,
-}
-
-/// A plan, and what it was made for.
-#[derive(Debug)]
-pub(super) struct Layout {
-    /// The planner's job that made it.
-    pub job: u64,
-    pub plan: Plan,
-    pub variables: Vec<VariableId>,
-    pub shardings: Vec<Sharding>,
-    pub homes: Vec<Homes>,
-    /// How far the cluster had grown.
-    pub growth: u64,
-    /// Whether it is only to run until the planner has made a better one: an outline, or a plan that a patch has made
-    /// slower.
-    pub is_provisional: bool,
-    /// Whether its programs are only on its machines, which have kept them from the last leader.
-    pub is_outline: bool,
-}
-
-#[derive(Debug)]
-pub(super) struct Installation {
-    pub route: Arc<Route>,
-    /// The connection on which each of the route's machines was sent its part. It drops the part when that ends.
-    pub connections: Vec<Option<ConnectionId>>,
-    /// Whether its machines hold on to their parts' programs, so that the next installation can be made from them.
-    pub is_stamped: bool,
-    pub unanswered: BTreeSet<MachineId>,
-    /// Whether its machines and shards are known to be ready in this epoch.
-    pub ready: bool,
-}
-
-impl Layout {
-    pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
-        let machines = self.plan.machines.iter();
-        machines.flat_map(|(&machine, part)| part.tasks.keys().map(move |&index| TaskId { machine, index }))
-    }
-
-    /// Whether its variables are still there, and divided as they were.
-    fn has_same_shards(&self, metadata: &Metadata) -> bool {
-        let mut variables = self.variables.iter().zip(&self.shardings);
-        variables.all(|(id, sharding)| metadata.catalog.get(id).is_some_and(|it| it.sharding() == *sharding))
-    }
-
-    /// Whether its variables, which must be there, still go by the names that its step declares. A rollback can rename one.
-    fn has_same_names(&self, metadata: &Metadata, declared: &[Variable]) -> bool {
-        self.variables.iter().zip(declared).all(|(id, it)| metadata.catalog[id].name() == it.name)
-    }
-
-    fn matches(&self, metadata: &Metadata) -> bool {
-        let holders =
-            self.variables.iter().map(|id| &metadata.catalog[id]).map(|it| (&it.homes, &it.standbys));
-        self.has_same_shards(metadata) && holders.eq(self.homes.iter().zip(&self.plan.standbys))
-    }
-
-    /// Whether everything that it uses is up and connected.
-    pub fn is_usable(&self, cx: &Context) -> bool {
-        let is_linked = |(&machine, part): (&MachineId, &Arc<MachinePlan>)| {
-            cx.members.is_responsive(machine)
-                && !part.peers.iter().any(|&peer| cx.members.is_cut(machine, peer))
-        };
-        self.plan.machines.iter().all(is_linked) && self.tasks().all(|task| cx.outage(task).is_none())
-    }
 }
 
 impl PlanEntry {

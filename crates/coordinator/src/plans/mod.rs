@@ -1,6 +1,6 @@
 //! From a client's graph to programs that are ready on the workers.
 //!
-//! `compiles` answers the client, and keeps its step as `compiled`. `planning` has it planned, and `new_variables` creates its variables
+//! `compiles` answers the client, and keeps its step as `compiled`. `planning` gives it a `layout` or a `refusal`, and `new_variables` creates its variables
 //! once their `first_values` are in the store. Some are only `provisional`. `installs` hands the plan to the machines, which gives it a `route`,
 //! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another, and
 //! `inheritance` goes on with the last leader's. `pace` measures it
@@ -13,7 +13,9 @@ mod feeds;
 mod first_values;
 mod footprint;
 mod inheritance;
+mod installation;
 mod installs;
+mod layout;
 mod new_variables;
 mod oversize;
 mod pace;
@@ -22,8 +24,10 @@ mod placement;
 mod planning;
 mod provisional;
 mod readiness;
+mod refusal;
 mod route;
 mod shortfalls;
+mod touched_rows;
 mod tuning;
 mod variants;
 
@@ -45,9 +49,9 @@ pub use self::planning::Adopted;
 use self::planning::Planning;
 use self::provisional::ProvisionalVariables;
 pub use self::route::Route;
+pub use self::touched_rows::TouchedRows;
 use self::tuning::Effort;
 use self::variants::RecentVariants;
-pub use self::variants::TouchedRows;
 use crate::planner::Fingerprint;
 
 /// One workspace's compiled steps and their plans, for one term. It knows nothing of the steps that are submitted.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use stepwise_graph::{Cuts, Sharding, Variable};
+use stepwise_graph::Variable;
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
 use stepwise_program::{Homes, Standbys, TaskId};
@@ -17,7 +17,7 @@ use super::Plans;
 use super::compiled::Compiled;
 use super::compiles::SessionSteps;
 use super::first_values::{check_may_fork, fork_made_by};
-use super::planning::{Bindings, Planning};
+use super::planning::{Bindings, Planning, cuts};
 use crate::cluster::hosts::await_parameter_tasks;
 use crate::context::Context;
 use crate::planner::Fingerprint;
@@ -148,18 +148,6 @@ fn new_variables<'a>(compiled: &'a Compiled, bindings: &'a Bindings) -> impl Ite
 fn users_of(sessions: &BTreeMap<SessionId, SessionSteps>, step: Fingerprint) -> Vec<Option<String>> {
     let has_step = |session: &&SessionSteps| session.compiled.values().any(|it| it.fingerprint == step);
     sessions.values().filter(has_step).map(|session| session.user.clone()).collect()
-}
-
-/// The cuts of each of a step's variables. A new one takes those of one like it, so that an optimizer's state can lie
-/// beside its table.
-pub(super) fn cuts(variables: &[Variable], bindings: &Bindings) -> Vec<Cuts> {
-    let cut = bindings.iter().flatten().map(|bound| &bound.3).filter(|sharding| !sharding.cuts().is_empty());
-    let cut: BTreeMap<_, _> = cut.map(|sharding| (sharding.uncut(), sharding)).collect();
-    let cuts = |(variable, bound): (&Variable, &Option<(_, _, _, Sharding)>)| {
-        let like = bound.as_ref().map(|bound| &bound.3).or(cut.get(&variable.sharding().uncut()).copied());
-        like.map(Sharding::cuts).cloned().unwrap_or_default()
-    };
-    variables.iter().zip(bindings).map(cuts).collect()
 }
 
 /// Whether new variables' homes are still up and not drained, and still have room if other workspaces have taken any of it.

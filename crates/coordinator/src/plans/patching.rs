@@ -4,73 +4,16 @@
 //! their parts whole. Every other is sent only the list of takeovers, by which it readdresses its own part.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use stepwise_planner::{Change, Patch};
-use stepwise_program::{MachineId, Takeover, TaskId};
+use stepwise_planner::Change;
+use stepwise_program::Takeover;
 use stepwise_protocol::WorkspaceId;
-use stepwise_protocol::control::{InstalledPart, PlanStamp};
 use stepwise_protocol::coverage::Probe;
 
-use super::inheritance::Binding;
-use super::installs::{Installation, PlanEntry};
+use super::installs::PlanEntry;
+use super::layout::Binding;
 use crate::context::Context;
 use crate::planner::plan_limits::PlanLimits;
-
-/// How long a spoilt plan is kept installed. If no step wants its successor by then, there is no hurry.
-const BASE_KEPT_FOR: Duration = Duration::from_secs(4);
-
-/// Parts of a plan that the machines still have.
-#[derive(Debug)]
-pub struct Base {
-    source: Source,
-    since: Duration,
-}
-
-#[derive(Debug)]
-enum Source {
-    /// An installation that a fault has spoilt, and how the step's plan has been patched since.
-    Spoilt(Installation, Patch),
-    /// One of an earlier leader's, which every machine of the step's plan has kept.
-    Kept(PlanStamp),
-}
-
-impl Base {
-    pub(super) fn spoilt(installation: Installation, now: Duration) -> Self {
-        Self { source: Source::Spoilt(installation, Patch::default()), since: now }
-    }
-
-    pub(super) fn kept(stamp: PlanStamp, now: Duration) -> Self {
-        Self { source: Source::Kept(stamp), since: now }
-    }
-
-    pub(super) fn has_expired(&self, now: Duration) -> bool {
-        now - self.since >= BASE_KEPT_FOR
-    }
-
-    /// How a machine can make its next part from the one that it has, if it can.
-    pub(super) fn part_for(&self, cx: &Context, machine: MachineId) -> Option<InstalledPart> {
-        match &self.source {
-            Source::Kept(stamp) => Some(InstalledPart::Kept(*stamp)),
-            Source::Spoilt(Installation { route, connections, .. }, patch) => {
-                let sent_on = connections[route.machines.binary_search(&machine).ok()?]?;
-                (cx.members.connection(machine) == Some(sent_on) && !patch.rewritten.contains(&machine))
-                    .then(|| InstalledPart::Patched(route.plan, patch.takeovers.clone()))
-            }
-        }
-    }
-
-    fn uses(&self, task: TaskId) -> bool {
-        matches!(&self.source, Source::Spoilt(installation, _) if installation.route.uses(task))
-    }
-
-    fn note_patch(&mut self, more: Patch) {
-        if let Source::Spoilt(_, patch) = &mut self.source {
-            patch.takeovers.extend(more.takeovers);
-            patch.rewritten.extend(more.rewritten);
-        }
-    }
-}
 
 impl PlanEntry {
     /// Hands the parts of the machines that are away to others, and follows the shards to the holders in `bindings`, which can all be

@@ -8,7 +8,8 @@ use stepwise_protocol::client::{CompiledId, Error, Placement, Reply, SessionId};
 use stepwise_protocol::watch::{GraphPart, PlanView};
 
 use super::Plans;
-use super::installs::{Layout, PlanEntry};
+use super::installs::PlanEntry;
+use super::layout::Layout;
 use crate::context::Context;
 use crate::outbox::Caller;
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
 use stepwise_planner::{Forecast, MemoryLimit, Plan, Task};
@@ -15,23 +16,22 @@ use stepwise_protocol::limits::Limit;
 
 use super::Plans;
 use super::compiled::Compiled;
-use super::inheritance::Binding;
-use super::installs::{Layout, PlanEntry};
-use super::new_variables::cuts;
+use super::installs::PlanEntry;
+use super::layout::{Binding, Layout};
+use super::refusal::Refusal;
 use crate::cluster::demand::break_ties;
 use crate::cluster::hosts::SETTLING;
 use crate::context::Context;
 use crate::health::Finding;
 use crate::io::Effect;
 use crate::planner::Fingerprint;
-use crate::planner::job::{CancelOnDrop, PlanJob, Search, Unplanned};
+use crate::planner::job::{CancelOnDrop, PlanJob, Unplanned};
 use crate::planner::plan_limits::PlanLimits;
+use crate::planner::search::Search;
 use crate::shards::Shards;
 use crate::sharing::budget::Budget;
 use crate::wait::Wait;
 
-/// How long the planner's refusal stands as the answer, unless the cluster grows.
-const REFUSAL_STANDS: Duration = Duration::from_secs(1);
 /// For this long a new leader repairs the last one's plans. A step that comes later was not running, and can wait for a search.
 const INHERITED_FOR: Duration = Duration::from_secs(15);
 
@@ -84,13 +84,6 @@ enum Purpose {
     Grown,
     /// There may be a faster plan, which is taken only if it promises enough.
     Faster,
-}
-
-#[derive(Debug)]
-pub(super) struct Refusal {
-    why: Unplanned,
-    at: Duration,
-    growth: u64,
 }
 
 /// What has followed from a new plan.
@@ -495,20 +488,14 @@ impl PlanEntry {
     }
 }
 
-impl Refusal {
-    /// Passes if the planner should be asked again.
-    fn check(&self, cx: &Context) -> Result<(), Wait> {
-        if self.growth != cx.members.growth || cx.now - self.at >= REFUSAL_STANDS {
-            Ok(())
-        } else if self.why.for_now {
-            Err(Wait::Trouble(
-                self.at,
-                format!("the step cannot run on the machines that are up: {}", self.why.error),
-            ))
-        } else if cx.quiet() < SETTLING {
-            Err(Wait::Busy)
-        } else {
-            Err(Wait::Hopeless(Error::Placement(self.why.error.clone())))
-        }
-    }
+/// The cuts of each of a step's variables. A new one takes those of one like it, so that an optimizer's state can lie
+/// beside its table.
+pub(super) fn cuts(variables: &[Variable], bindings: &Bindings) -> Vec<Cuts> {
+    let cut = bindings.iter().flatten().map(|bound| &bound.3).filter(|sharding| !sharding.cuts().is_empty());
+    let cut: BTreeMap<_, _> = cut.map(|sharding| (sharding.uncut(), sharding)).collect();
+    let cuts = |(variable, bound): (&Variable, &Option<(_, _, _, Sharding)>)| {
+        let like = bound.as_ref().map(|bound| &bound.3).or(cut.get(&variable.sharding().uncut()).copied());
+        like.map(Sharding::cuts).cloned().unwrap_or_default()
+    };
+    variables.iter().zip(bindings).map(cuts).collect()
 }

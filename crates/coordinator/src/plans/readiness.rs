@@ -1,14 +1,13 @@
 //! Brings a step to where it can be launched: planned, installed, its machines in the epoch and its shards held.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use stepwise_graph::GraphError;
-use stepwise_program::MachineId;
 use stepwise_protocol::client::Error;
 
 use super::Plans;
-use super::installs::Installation;
+use super::installation::Installation;
+use super::installs::{Awaited, Blocker};
 use super::route::Route;
 use crate::TICK;
 use crate::context::Context;
@@ -16,19 +15,6 @@ use crate::planner::Fingerprint;
 use crate::shards::Shards;
 use crate::sharing::budget::Budget;
 use crate::wait::Wait;
-
-/// One thing that a step was found to be waiting for, and when.
-///
-/// Every machine's every answer dirties the workspace, and a full look goes through all machines and shards. So until
-/// this one thing has come, the next look waits for a tick.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Blocker(Awaited, Duration);
-
-#[derive(Clone, Copy, Debug)]
-enum Awaited {
-    Planner,
-    Machine(MachineId),
-}
 
 impl Plans {
     /// Does whatever is next towards being able to launch a step, and says how to once it can be.

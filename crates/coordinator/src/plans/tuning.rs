@@ -15,7 +15,7 @@ use stepwise_trace::Trace;
 
 use super::Plans;
 use super::feeds::{FeedShapes, Feeds};
-use super::installs::Layout;
+use super::layout::Layout;
 use super::pace::{DETECTIONS, DRIFT, Pace};
 use crate::context::Context;
 use crate::health::{Finding, PaceSample, Symptom, outliers};

@@ -13,9 +13,8 @@ use stepwise_protocol::control::{Chore, ChoreError};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{ChoreId, ShardId, VariableId, Version};
 
-use super::Shards;
-use super::Successors;
-use super::states::{Holding, State};
+use super::states::{Holding, LOADS_A_TASK, State};
+use super::{Shards, Successors};
 use crate::TICK;
 use crate::context::Context;
 use crate::wait::{BULK_BYTES, SHARD_OVERHEAD_BYTES, Wait};
@@ -26,8 +25,6 @@ const RELOAD_AFTER: Duration = Duration::from_secs(1);
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(5);
 /// This much of the silence before a failure counts as trouble too, so that the leader answers before the client gives up.
 const SILENCE_COUNTED: Duration = Duration::from_secs(4);
-/// A task's queue of chores, and its pipe, are shared with other workspaces, so the rest of its loads wait in the leader.
-pub(super) const LOADS_A_TASK: usize = 512;
 /// The leader begins no more loads in one turn once their recipes name this many parts.
 const PARTS_A_TURN: usize = 65_536;
 

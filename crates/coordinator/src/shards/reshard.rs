@@ -16,7 +16,7 @@ use stepwise_protocol::{ChoreId, Epoch, ShardId, StreamId, VariableId, Version};
 
 use super::Shards;
 use super::divisions::{OldShards, changes, divide};
-use super::loads::LOADS_A_TASK;
+use super::states::LOADS_A_TASK;
 use crate::cluster::hosts::await_parameter_tasks;
 use crate::context::Context;
 use crate::wait::Wait;

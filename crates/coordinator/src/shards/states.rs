@@ -14,6 +14,9 @@ use crate::context::Context;
 /// One copy of a shard.
 pub(super) type Holding = (ShardId, TaskId);
 
+/// A task's queue of chores, and its pipe, are shared with other workspaces, so the rest of its loads wait in the leader.
+pub(super) const LOADS_A_TASK: usize = 512;
+
 #[derive(Debug, Default)]
 pub(super) struct CopyStates {
     /// Each live copy in the catalog.

@@ -34,9 +34,10 @@ use self::scrub::Scrubber;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
-use crate::io::{StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 use crate::outbox::Caller;
 use crate::shards::Shards;
+use crate::store_jobs::StoreOutput;
 use crate::wait::{Stall, Wait};
 
 /// One workspace's snapshots, reads, saves and scrubs, for one term. It knows nothing of steps, sessions or plans.

@@ -13,9 +13,8 @@ use super::keeps;
 use super::save_queue::Listing;
 use crate::context::Context;
 use crate::durability::{WorkspaceDurability, record_damaged_parts};
-use crate::io::StoreCall;
 use crate::late_calls::is_small_folder;
-use crate::store_jobs::{Needs, StoreJob};
+use crate::store_jobs::{Needs, StoreCall, StoreJob};
 
 /// Asks the store whether it has what a checkpoint needs. `written` has only its own layers.
 ///

@@ -16,9 +16,9 @@ use super::Snapshots;
 use super::chore_batches::ChoreBatchId;
 use super::keeps::Keeping;
 use super::store_watch::StoreWatch;
-use crate::io::{StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 use crate::outbox::Caller;
-use crate::store_jobs::Needs;
+use crate::store_jobs::{Needs, StoreOutput};
 use crate::wait::Patience;
 
 /// Once a save has waited this long for those ahead of it, one checkpoint serves it and all those behind it.

@@ -22,8 +22,9 @@ use super::store_watch::StoreWatch;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 use crate::outbox::Caller;
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// In the background it reads this fast, or else fast enough to finish in [`LONGEST_PASS`].
 const LEAST_BYTES_A_SECOND: f64 = 4e6;

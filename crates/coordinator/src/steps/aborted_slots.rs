@@ -19,14 +19,11 @@ use stepwise_protocol::{PlanId, VariableId};
 
 use super::Steps;
 use super::order::{Attempt, Slot};
-use super::sessions::{PendingRequest, RequestKind};
+use super::requests::{PendingRequest, RequestKind};
+use super::restart_costs::RestartCosts;
 use crate::context::Context;
 use crate::wait::Patience;
 
-/// A step that has been restarted this often is protected.
-const RESTARTS_TO_PROTECT: u32 = 2;
-/// How long other sessions wait for it to be launched first, since an aborted slot that it follows cannot wait for it.
-const HEAD_START: Duration = Duration::from_secs(1);
 /// The slots that are set aside wait for a step that has run for this long.
 const WORTH_KEEPING: Duration = Duration::from_secs(1);
 /// Or for this share of the time that they have waited, if that is longer. Steps may overlap for ever, and shards would keep old versions for as long.
@@ -36,16 +33,6 @@ const TIME_TO_END: Duration = Duration::from_secs(1);
 /// How many windows of slots may be set aside. Workers keep their runs, and shards their versions.
 const WINDOWS_SET_ASIDE: usize = 4;
 
-/// What the ends of epochs have cost one step.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RestartCosts {
-    restarts: u32,
-    longest_attempt: Duration,
-    restarted_at: Duration,
-    /// Whether it has started again for a client's move or reshard.
-    has_yielded: bool,
-}
-
 #[derive(Debug, Default)]
 pub struct AbortedSlots {
     /// When the first began to hold anything up, if any does.
@@ -54,34 +41,6 @@ pub struct AbortedSlots {
     rested_at: Duration,
     /// Whether tasks still hold a variable that was dropped in this epoch.
     has_dropped: bool,
-}
-
-impl RestartCosts {
-    /// One that was next to be launched has been set back too, since its machines must enter the new epoch first.
-    pub fn note_restart(&mut self, ran_for: Duration, now: Duration) {
-        self.restarts = self.restarts.saturating_add(1);
-        (self.longest_attempt, self.restarted_at) = (self.longest_attempt.max(ran_for), now);
-    }
-
-    pub fn restarts(&self) -> u32 {
-        self.restarts
-    }
-
-    pub fn restarted_at(&self) -> Duration {
-        self.restarted_at
-    }
-
-    pub fn is_harried(&self) -> bool {
-        self.restarts >= RESTARTS_TO_PROTECT
-    }
-
-    pub fn has_head_start(&self, now: Duration) -> bool {
-        self.is_harried() && now - self.restarted_at < HEAD_START
-    }
-
-    fn protection(&self) -> Duration {
-        if self.is_harried() { 2 * self.longest_attempt } else { Duration::ZERO }
-    }
 }
 
 impl AbortedSlots {

@@ -11,7 +11,7 @@ use stepwise_protocol::limits::Limit;
 
 use super::Steps;
 use super::keys::KeyHash;
-use super::sessions::{PendingRequest, RequestKind, SubmittedStep};
+use super::requests::{PendingRequest, RequestKind, SubmittedStep};
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::plans::{Compiled, Feeds};

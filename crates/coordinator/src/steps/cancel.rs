@@ -4,7 +4,7 @@ use stepwise_protocol::client::{CallId, Error, SessionId};
 
 use super::Steps;
 use super::keys::KeyHash;
-use super::sessions::{PendingRequest, SubmittedStep};
+use super::requests::{PendingRequest, SubmittedStep};
 use crate::context::Context;
 
 /// How many of other sessions' cancels each session remembers.

@@ -12,9 +12,8 @@ use stepwise_protocol::{PlanId, StepKey, StepNumber};
 use stepwise_tensor::Tensor;
 
 use super::Steps;
-use super::order::{Attempt, Due, Slot};
-use super::parcels::FetchParcel;
-use super::sessions::{Barrier, PendingRequest, RequestKind};
+use super::order::{Attempt, Due, FetchParcel, Slot};
+use super::requests::{Barrier, PendingRequest, RequestKind};
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::plans::{Compiled, Feeds, Route};

@@ -12,7 +12,7 @@ use super::Steps;
 use super::commits::blame;
 use super::keys::KeyHash;
 use super::order::Slot;
-use super::sessions::SubmittedStep;
+use super::requests::SubmittedStep;
 use crate::context::Context;
 use crate::plans::Route;
 

@@ -9,7 +9,7 @@ use stepwise_protocol::timing::LONG_ATTEMPT;
 
 use super::Steps;
 use super::order::{Attempt, Slot};
-use super::sessions::{PendingRequest, RequestKind};
+use super::requests::{PendingRequest, RequestKind};
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::outbox::Caller;

@@ -20,17 +20,25 @@ use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_program::ShardRef;
 use stepwise_protocol::client::{Request, SessionId};
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::parcel::{Item, ParcelId};
 use stepwise_protocol::step::{Failure, Watermark};
 use stepwise_protocol::succession::Successions;
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, StepNumber, Ticket, VariableId, Version};
 use stepwise_tensor::Tensor;
 
-use super::parcels::FetchParcel;
-use super::sessions::{PendingRequest, RequestKind};
+use super::requests::{PendingRequest, RequestKind};
 use crate::plans::Route;
 
 /// The session of the aborted slots that have been set aside.
 pub(super) const NOBODY: SessionId = SessionId(u64::MAX);
+
+/// The fetches of an attempt that is staged everywhere, if they need a parcel.
+#[derive(Debug)]
+pub struct FetchParcel {
+    pub items: Vec<Item>,
+    pub id: ParcelId,
+    pub(super) staged_at: Duration,
+}
 
 /// The part of the order that has not committed.
 #[derive(Debug, Default)]

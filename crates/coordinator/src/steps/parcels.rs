@@ -10,7 +10,8 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::parcel::{Fed, Item, ParcelId, Purpose, absent_layouts};
 
 use super::Steps;
-use super::sessions::{PendingRequest, RequestKind, SubmittedStep};
+use super::order::FetchParcel;
+use super::requests::{PendingRequest, RequestKind, SubmittedStep};
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::plans::Feeds;
@@ -22,14 +23,6 @@ const INVITED_STEPS: usize = 32;
 const COLLECTION_WAIT: Duration = Duration::from_secs(1);
 /// A session launches no more steps while agents keep this much of its fetches.
 const MOST_UNCOLLECTED_BYTES: usize = 64 << 20;
-
-/// The fetches of an attempt that is staged everywhere, if they need a parcel.
-#[derive(Debug)]
-pub struct FetchParcel {
-    pub items: Vec<Item>,
-    pub id: ParcelId,
-    staged_at: Duration,
-}
 
 impl SubmittedStep {
     pub(super) fn fed(&self, cx: &Context) -> Fed {

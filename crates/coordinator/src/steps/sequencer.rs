@@ -12,7 +12,7 @@ use stepwise_protocol::{StepKey, StepNumber, TraceId};
 use super::Steps;
 use super::keys::KeyHash;
 use super::order::{Attempt, Slot};
-use super::sessions::{Barrier, PendingRequest, RequestKind, SubmittedStep};
+use super::requests::{Barrier, PendingRequest, RequestKind, SubmittedStep};
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;

@@ -11,7 +11,7 @@ use stepwise_protocol::client::SessionId;
 
 use super::Steps;
 use super::commits::FailedAttempt;
-use super::sessions::{PendingRequest, RequestKind};
+use super::requests::{PendingRequest, RequestKind, Retry};
 use crate::context::Context;
 use crate::plans::Route;
 use crate::sharing::lone_turn::LoneTurn;
@@ -24,15 +24,6 @@ const PAUSES: [Duration; 5] = [
     Duration::from_millis(1600),
     Duration::from_millis(6400),
 ];
-
-/// What is kept of a step's last attempt that was refused memory.
-#[derive(Debug)]
-pub struct Retry {
-    /// How many of `PAUSES` came before.
-    round: usize,
-    tasks: Vec<TaskId>,
-    ran_for: Duration,
-}
 
 impl PendingRequest {
     fn retry(&self) -> Option<&Retry> {

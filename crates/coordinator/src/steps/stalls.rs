@@ -13,7 +13,7 @@ use stepwise_tensor::DType;
 
 use super::Steps;
 use super::order::{Attempt, Slot};
-use super::sessions::PendingRequest;
+use super::requests::PendingRequest;
 use crate::cluster::faults::Suspect;
 use crate::context::Context;
 use crate::io::ConnectionId;

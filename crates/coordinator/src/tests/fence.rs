@@ -8,7 +8,7 @@ use stepwise_protocol::client::{Allowance, Error, Reply, Request, Subject};
 
 use super::old_disks::{busy, expect_loss, resting, still_on_their_way};
 use super::world::{World, seconds};
-use crate::io::StoreCall;
+use crate::store_jobs::StoreCall;
 
 pub fn lose_log(world: &mut World) {
     world.ledger = Ledger::default();

@@ -11,10 +11,11 @@ use stepwise_trace::Timeline;
 
 use super::Workspace;
 use crate::context::Context;
-use crate::io::{ConnectionId, StoreCallId, StoreOutput};
+use crate::io::{ConnectionId, StoreCallId};
 use crate::outbox::Caller;
 use crate::planner::job::Outcome;
 use crate::plans::{UploadRequest, checkpoint_contents};
+use crate::store_jobs::StoreOutput;
 
 /// From clients.
 impl Workspace {

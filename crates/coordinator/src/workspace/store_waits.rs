@@ -14,8 +14,9 @@ use stepwise_protocol::timing::STEADY;
 
 use super::Workspace;
 use crate::context::Context;
-use crate::io::{ConnectionId, StoreOutput};
+use crate::io::ConnectionId;
 use crate::outbox::Caller;
+use crate::store_jobs::StoreOutput;
 use crate::wait::{BULK_BYTES, SHARD_OVERHEAD_BYTES, UNREPORTED};
 
 /// A wait that is shorter than this is part of ordinary work.

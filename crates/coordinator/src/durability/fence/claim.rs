@@ -7,17 +7,20 @@ use stepwise_ledger::change::Change;
 use stepwise_ledger::format::{decode_fence, encode_fence};
 use stepwise_ledger::lineage::{Holder, Lineage};
 use stepwise_ledger::lives::{LifeEdit, Regression};
-use stepwise_ledger::manifest::{FENCES, MANIFESTS, ManifestName, Serial, Token, fence_path, fence_token};
+use stepwise_ledger::manifest::{FENCES, MANIFESTS, ManifestName, Token, fence_path, fence_token};
 use stepwise_protocol::coverage::Probe;
 
+use super::head::Head;
 use super::regression::note_regression;
 use crate::context::Context;
 use crate::durability::fence::yield_store;
-use crate::durability::reconcile::audit::{self, Expected};
-use crate::durability::recovery::distrust_log;
+use crate::durability::findings::distrust_log;
+use crate::durability::reconcile::audit::state::Expected;
+use crate::durability::reconcile::audit::{self};
 use crate::durability::replies::memos::Memos;
 use crate::durability::{STORE_RETRY, StoreResult};
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// One leader's way to its token.
 #[derive(Debug, Default)]
@@ -27,19 +30,6 @@ pub(in crate::durability) struct Claim {
     used: Token,
     call: Option<StoreCallId>,
     retry_at: Duration,
-}
-
-/// How far the store has come.
-#[derive(Debug, Default)]
-pub(in crate::durability) struct Head {
-    /// The address of the leader that created the highest fence.
-    leader: String,
-    /// That of the highest fence.
-    lineage: Lineage,
-    /// The highest count in a manifest of that leader's. It matters only if the log could lack that manifest.
-    count: u64,
-    /// A file that the store has had in its present life, and lacks.
-    lacks: Option<String>,
 }
 
 /// How a claim has ended.
@@ -61,14 +51,6 @@ enum Stage {
     /// Creates the fence of this token, on the way to the last one in the lineage.
     CreateFence(Token, Lineage),
     Held(Lineage),
-}
-
-impl Head {
-    /// Whether the store is the past or the future of this lineage, so that serial numbers of the two can be compared.
-    pub fn agrees_with(&self, lineage: &Lineage) -> bool {
-        let newest = Serial { token: self.lineage.last, count: self.count };
-        !self.lineage.has_diverged_from(lineage) && !lineage.excludes(newest)
-    }
 }
 
 impl Claim {

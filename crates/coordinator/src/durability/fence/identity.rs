@@ -14,7 +14,8 @@ use stepwise_protocol::{StoreId, StoreIdentity};
 use super::resign;
 use crate::context::Context;
 use crate::durability::{STORE_RETRY, StoreResult};
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 #[derive(Debug)]
 pub(in crate::durability) struct Identification {

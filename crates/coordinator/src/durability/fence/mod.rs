@@ -13,8 +13,10 @@
 //! Fences are never deleted, since a deleted one could be created again. `tests/fence_model` checks these rules.
 
 pub(super) mod claim;
+pub mod head;
 pub(super) mod identity;
 pub(super) mod regression;
+pub mod state;
 
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::encode_fence;
@@ -24,27 +26,11 @@ use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::coverage::Probe;
 
 use self::regression::note_regression;
+use self::state::State;
 use crate::context::Context;
 use crate::durability::{Progress, StoreResult};
-use crate::io::{Effect, StoreCall, StoreCallId, StoreOutput};
-
-/// Whether this leader may write manifests.
-#[derive(Debug, Default)]
-pub struct Fence {
-    state: State,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum State {
-    /// The store may have manifests that the ledger lacks.
-    #[default]
-    Unchecked,
-    Held(Token),
-    /// This leader still has its quorum, and yet the store has given out a later token.
-    Lost {
-        was_checked: bool,
-    },
-}
+use crate::io::{Effect, StoreCallId};
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// One manifest or tombstone on its way to counting.
 #[derive(Debug)]
@@ -59,27 +45,6 @@ pub(in crate::durability) struct FencedWrite {
     call: Option<StoreCallId>,
     /// The listing that must show the manifest before it, or a later one, before it is sent.
     look_back: Option<(StoreCallId, ManifestName)>,
-}
-
-impl Fence {
-    /// Whether the ledger has been compared with the store in this term, and has found every workspace that it lacked.
-    pub fn is_checked(&self) -> bool {
-        matches!(self.state, State::Held(_) | State::Lost { was_checked: true })
-    }
-
-    /// Why nothing more can be written in this term, if that is so.
-    pub fn error(&self) -> Option<String> {
-        matches!(self.state, State::Lost { .. }).then(|| "another cluster has taken it over".into())
-    }
-
-    pub(in crate::durability) fn token(&self) -> Option<Token> {
-        if let State::Held(token) = self.state { Some(token) } else { None }
-    }
-
-    pub(in crate::durability) fn hold(&mut self, token: Token) {
-        assert_eq!(self.state, State::Unchecked, "a leader holds one token");
-        self.state = State::Held(token);
-    }
 }
 
 /// Leaves the store to the cluster that has claimed a later token. If that was only this leader's successor, the record never

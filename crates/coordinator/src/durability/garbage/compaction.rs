@@ -17,7 +17,8 @@ use stepwise_protocol::coverage::Probe;
 use crate::context::Context;
 use crate::durability::fence::FencedWrite;
 use crate::durability::{Progress, STORE_RETRY, StoreResult};
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// The most tombstones that one call to the store deletes, so that it ends well within its time.
 const DELETIONS_A_CALL: usize = 1000;

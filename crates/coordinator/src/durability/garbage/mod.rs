@@ -8,7 +8,8 @@ pub(super) mod tombstones;
 use stepwise_protocol::WorkspaceId;
 
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId};
+use crate::io::StoreCallId;
+use crate::store_jobs::StoreCall;
 
 /// The only way in which the leader deletes from the store.
 pub(super) fn delete(cx: &mut Context, listener: Option<WorkspaceId>, paths: Vec<String>) -> StoreCallId {

@@ -5,18 +5,16 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use stepwise_ledger::Ledger;
-use stepwise_ledger::manifest::{
-    ManifestName, Serial, {self},
-};
+use stepwise_ledger::manifest::{self, ManifestName, Serial};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::coverage::count_work;
 
 use crate::context::Context;
 use crate::durability::{Progress, StoreResult};
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 use crate::settings::Settings;
-use crate::store_jobs::StoreJob;
+use crate::store_jobs::{StoreCall, StoreJob, StoreOutput};
 
 /// What may go from a folder, once a manifest counts and has been shown to be whole.
 ///

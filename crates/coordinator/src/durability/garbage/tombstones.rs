@@ -62,7 +62,7 @@ impl Tombstones {
         }
         self.drops.retain(|_, stage| !matches!(stage, Stage::RetryAt(time) if *time <= cx.now));
         for (folder, tombstone) in cx.ledger.dropped.clone() {
-            gate::give_up_on_store(cx, &Awaited::Tombstone(folder.clone()), cx.settings.patience);
+            gate::store::give_up_on_store(cx, &Awaited::Tombstone(folder.clone()), cx.settings.patience);
             if cx.fence.token().is_none() || self.drops.contains_key(&folder) {
                 continue;
             }

@@ -7,7 +7,8 @@ use stepwise_ledger::manifest::{ALLOWANCES, ManifestName, RANGE_TOMBSTONES, fenc
 
 use crate::context::Context;
 use crate::durability::StoreResult;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// A workspace's file is given up until the next election once so many reads of it have failed, a second or more apart, and
 /// the store has given another object after each.

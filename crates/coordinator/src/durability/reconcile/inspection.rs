@@ -27,8 +27,9 @@ use crate::context::Context;
 use crate::durability::fence::regression::note_regression;
 use crate::durability::garbage::sweep::{Garbage, Sweep, advance_sweeps};
 use crate::durability::{STORE_RETRY, StoreResult, garbage};
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 use crate::late_calls::{SMALL_LISTING_NAMES, is_small_folder};
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// A backup's manifest is passed over once this many reads of it have failed, so that it cannot hold up the repair.
 const MOST_FAILED_READS: u32 = 3;

@@ -13,8 +13,7 @@ use stepwise_protocol::client::DamagedPart;
 use stepwise_protocol::{Part, VariableId, WorkspaceId};
 
 use crate::context::Context;
-use crate::io::{StoreCall, StoreOutput};
-use crate::store_jobs::{Comparison, StoreJob};
+use crate::store_jobs::{Comparison, StoreCall, StoreJob, StoreOutput};
 
 /// The most missing parts that one record of the log names.
 const PARTS_A_RECORD: usize = 16_384;

@@ -9,16 +9,15 @@ use std::time::Duration;
 
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
-use stepwise_ledger::manifest::{
-    ManifestName, WORKSPACES, {self},
-};
+use stepwise_ledger::manifest::{self, ManifestName, WORKSPACES};
 use stepwise_protocol::client::Error;
 
 use crate::context::Context;
 use crate::durability::fence::resign;
 use crate::durability::recovery::Recovery;
 use crate::durability::{STORE_RETRY, StoreResult};
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// How soon the store's folders are gone through again, if one lacks its manifest or a request has failed.
 const SURVEY_AGAIN: Duration = Duration::from_secs(30);

@@ -11,7 +11,7 @@ use stepwise_protocol::{VariableId, WorkspaceId};
 
 use super::missing::{self, Listing};
 use crate::context::Context;
-use crate::durability::recovery::record_fragments;
+use crate::durability::findings::record_fragments;
 
 #[derive(Debug, Default)]
 pub(super) struct Salvage {

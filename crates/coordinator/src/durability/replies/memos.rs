@@ -11,7 +11,7 @@ use stepwise_ledger::manifest::{Serial, Token};
 use stepwise_protocol::control::{Command, Memo};
 
 use crate::context::Context;
-use crate::durability::fence::claim::Head;
+use crate::durability::fence::head::Head;
 use crate::io::ConnectionId;
 
 /// How long a leader that cannot trust its log waits for the first agent. By then one has missed its last leader and

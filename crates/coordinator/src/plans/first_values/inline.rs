@@ -10,8 +10,9 @@ use stepwise_tensor::Tensor;
 
 use crate::context::Context;
 use crate::durability::STORE_RETRY;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 use crate::planner::Fingerprint;
+use crate::store_jobs::{StoreCall, StoreOutput};
 use crate::wait::Wait;
 
 /// The largest first value that goes in the log, and so in every manifest.

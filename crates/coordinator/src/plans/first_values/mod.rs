@@ -37,9 +37,10 @@ use self::uploads::Uploads;
 use super::Compiled;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
-use crate::io::{StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
+use crate::store_jobs::StoreOutput;
 use crate::wait::Wait;
 
 /// The first values that are on their way to one workspace's folder.

@@ -12,8 +12,9 @@ use stepwise_ledger::saving::SavingEdit;
 use stepwise_protocol::{Part, Piece, Rows, WorkspaceId};
 
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 use crate::shards::Shards;
+use crate::store_jobs::{StoreCall, StoreOutput};
 use crate::wait::Wait;
 
 /// The path of each part that is on its way, and when it set out.

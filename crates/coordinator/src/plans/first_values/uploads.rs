@@ -16,8 +16,9 @@ use stepwise_protocol::upload::{
 use stepwise_protocol::{Piece, WorkspaceId};
 
 use crate::context::Context;
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 use crate::outbox::Caller;
+use crate::store_jobs::{StoreCall, StoreOutput};
 use crate::wait::{Patience, Wait};
 
 /// How many agents share one upload. The client's own link is then the limit.

@@ -4,6 +4,8 @@
 //! revocation or a drop. What a backup lacks of an earlier life is written again. What the store lacks of its present life shows that it
 //! has gone back by other means.
 
+pub mod state;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -12,56 +14,18 @@ use stepwise_ledger::manifest::{
     ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, stem_of_folder,
 };
 
+use self::state::{Expected, Listing};
 use crate::context::Context;
 use crate::durability::garbage::compaction::{copied_stems, count_tombstones};
 use crate::durability::{STORE_RETRY, StoreResult};
-use crate::io::{StoreCall, StoreCallId, StoreOutput};
+use crate::io::StoreCallId;
 use crate::late_calls::SMALL_LISTING_NAMES;
+use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// The pause after a listing, for each so many manifests in it.
 const PAUSE: Duration = Duration::from_secs(5);
 /// How many manifests in a listing earn one pause. They fill a page in S3.
 const MANIFESTS_A_PAUSE: usize = 1000;
-
-/// The listings of the manifests, for one term.
-#[derive(Debug, Default)]
-pub struct Audit {
-    listings: Vec<Listing>,
-    due_at: Duration,
-    /// Listings are numbered from 1. These are the last that has begun, the last that a save has asked for, and the last that
-    /// found no revocation or drop missing.
-    begun: u64,
-    wanted: u64,
-    passed: u64,
-    /// What the store said, if it failed the last listing.
-    failure: Option<String>,
-}
-
-#[derive(Debug)]
-struct Listing {
-    number: u64,
-    expected: Expected,
-    call: StoreCallId,
-}
-
-/// What had counted when a listing began. Anything younger need not be in it.
-#[derive(Debug)]
-pub(in crate::durability) struct Expected {
-    /// The newest manifest of each stem.
-    manifests: BTreeMap<String, Serial>,
-    /// The folders and tombstones of the last drops.
-    drops: Vec<(String, Serial)>,
-}
-
-impl Expected {
-    pub fn of(ledger: &Ledger) -> Self {
-        let workspaces = ledger.workspaces.values();
-        let published = workspaces
-            .filter_map(|it| Some((stem_of_folder(&it.metadata.folder).into(), it.last_published?)));
-        let manifests = published.chain(ledger.allowances_stored.map(|serial| (ALLOWANCES.into(), serial)));
-        Self { manifests: manifests.collect(), drops: ledger.past_drops.iter().cloned().collect() }
-    }
-}
 
 /// What the store has forgotten, and what it need no longer keep.
 #[derive(Debug, Default)]
@@ -77,22 +41,6 @@ pub(in crate::durability) struct Gaps {
     pub tombstones: usize,
     /// Those that a compaction must spare, though the log does not know them.
     pub copied_stems: Vec<String>,
-}
-
-impl Audit {
-    /// Asks for a listing that has not begun yet, and gives its number.
-    pub fn request(&mut self) -> u64 {
-        self.wanted = self.begun + 1;
-        self.wanted
-    }
-
-    pub fn awaits(&self, call: StoreCallId) -> bool {
-        self.listings.iter().any(|listing| listing.call == call)
-    }
-
-    pub fn failure(&self) -> Option<&str> {
-        self.failure.as_deref()
-    }
 }
 
 impl Context {

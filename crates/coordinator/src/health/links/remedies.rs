@@ -1,15 +1,14 @@
-//! Decides which links between workers plans go round, and what to do where there is no way round.
+//! Finds the slow links, and chooses those to go round and the machine to evacuate.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use stepwise_program::MachineId;
 use stepwise_protocol::coverage::Probe;
 
-use super::FLAPS;
-use super::penalty::Penalty;
-use super::trials::{Confidence, Evidence, Subject};
+use super::Link;
 use crate::context::Context;
+use crate::health::FLAPS;
+use crate::health::trials::{Confidence, Evidence, Subject};
 
 /// If more links than this flap, or more than this are slow, it is the whole network that does.
 const MOST_AVOIDED_LINKS: usize = 8;
@@ -17,43 +16,10 @@ const MOST_AVOIDED_LINKS: usize = 8;
 /// takes more than any other remedy.
 const FLAPS_TO_EVACUATE: u32 = 2 * FLAPS;
 
-/// A link's ends, the lower first.
-pub type Link = (MachineId, MachineId);
-
-#[derive(Debug, Default)]
-pub(super) struct Links {
-    /// What has been found of each slow one, and the end of its penalty. Once plans go round it, it is no longer timed.
-    slow: BTreeMap<Link, (Evidence, Duration)>,
-    penalties: BTreeMap<Link, Penalty>,
-    avoided: Vec<Link>,
-    evacuated: Option<MachineId>,
-    /// Plans go round a cut, so nothing shows that it has healed. This is when they next try the links again.
-    retry_cuts_at: Option<Duration>,
-    cut_penalty: Penalty,
-}
-
-impl Links {
-    pub fn avoided(&self) -> &[Link] {
-        &self.avoided
-    }
-
-    pub fn evacuated(&self) -> Option<MachineId> {
-        self.evacuated
-    }
-
-    pub fn note_cut(&mut self, now: Duration) {
-        self.retry_cuts_at.get_or_insert_with(|| self.cut_penalty.impose(now));
-    }
-
-    pub fn slow(&self) -> impl Iterator<Item = Evidence> {
-        self.slow.values().map(|&(evidence, _)| evidence)
-    }
-}
-
 impl Context {
     /// Finds the links that are slow. A machine that is slow or busy is late to all of its peers alike, so a link counts only if
     /// each of its ends finds the other far later than the rest.
-    pub(super) fn find_slow_links(&mut self) {
+    pub(in crate::health) fn find_slow_links(&mut self) {
         let report = |id: MachineId| {
             let machine = self.members.machines.get(id.index()).filter(|it| it.connection.is_some())?;
             machine.health.slow_link.filter(|_| self.health.straggler(id).is_none())
@@ -86,7 +52,7 @@ impl Context {
 
     /// Returns whether plans should be made again, for other links.
     #[must_use]
-    pub(super) fn choose_avoided_links(&mut self) -> bool {
+    pub(in crate::health) fn choose_avoided_links(&mut self) -> bool {
         let health = &self.health;
         let mut bad = Some(health.outages.links_with(FLAPS))
             .filter(|it| it.len() <= MOST_AVOIDED_LINKS)
@@ -106,7 +72,7 @@ impl Context {
     }
 
     /// Chooses the machine, if any, whose links go on failing though plans go round all that they can.
-    pub(super) fn choose_evacuated_machine(&mut self) {
+    pub(in crate::health) fn choose_evacuated_machine(&mut self) {
         let (outages, links) = (&self.health.outages, &self.health.links);
         let failures = |machine, except| outages.count_on_links(machine, &links.avoided, except);
         if links.evacuated.is_some_and(|machine| failures(machine, None) >= FLAPS) {
