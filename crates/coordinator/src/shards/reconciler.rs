@@ -26,7 +26,7 @@ const RETURN_AWAITED: Duration = Duration::from_secs(6);
 /// How often a better place is sought for a shard that has all its copies, while none is found and no task arrives.
 const SEARCH_EVERY: Duration = Duration::from_secs(1);
 /// Shards are levelled once no parameter machine has arrived, and no shard has changed its holders, for this long. The time
-/// doubles with each round that follows another with no arrival between.
+/// doubles with each round beyond the three that follow an arrival.
 const LEVEL_AFTER: Duration = Duration::from_secs(3);
 /// The most times that it doubles.
 const MOST_DOUBLINGS: u32 = 7;
@@ -236,8 +236,11 @@ impl Shards {
         let arrived_at = cx.now - cx.quiet_of_hosts();
         let rounds = if arrived_at > last_round { 0 } else { rounds };
         let calm_since = changed_at.max(arrived_at).max(last_round);
-        // Homes, standbys and bytes have a round each.
-        let rest = LEVEL_AFTER * (cx.slack().factor() << rounds.saturating_sub(2).min(MOST_DOUBLINGS));
+        // Homes, standbys and bytes have a round each, with no rest between.
+        let rest = match rounds {
+            1..=2 if !self.reconciler.levelling.is_empty() => Duration::ZERO,
+            _ => LEVEL_AFTER * (cx.slack().factor() << rounds.saturating_sub(2).min(MOST_DOUBLINGS)),
+        };
         let every = LEVEL_EVERY
             * (1 + cx.ledger.workspaces.len() * cx.members.by_connection.len() / PAIRS_A_LOOK) as u32;
         let is_known_level = level_at.is_some_and(|at| at > calm_since && cx.now - at < every);
