@@ -91,3 +91,8 @@ Someone who had written none of them ran the judges of before and after on the s
 - With six more rules of the account weakened or removed as well, the old judge failed 51 of 1,200 seeds, and the present one fails all of those. None of them had a cut between two machines, so that change was checked by
   reading alone. It excuses only time in which a step ahead of the call is seen to compute or to commit, and in which the call needs no link that is cut.
 - With a leader that gives calls up after 9 s, the old judges failed 7 of 320 seeds, and the new ones fail the same.
+
+## One table
+
+The account had four lists and six ways to add to them, and the leader and the client each had a verdict of their own. It is now one list of entries, each with a scope, a cause and a time (`protocol::deadline`).
+With [the second fault's rule](bugs/step_that_faults_keep_restarting_fails_late.md), 2,400 fresh seeds of `relapses` from 661000000 had no violation. The rate before was about one in 2,000, so that alone shows little.
