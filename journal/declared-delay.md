@@ -13,6 +13,9 @@ pending gradients had to be state that commits, saves, rolls back, moves and for
 
 A warm-up by `where` would make the weights wait for the fresh gradient for ever. `Choose` is `where` for whole tensors, and a worker waits only for the input that it takes.
 
+A table by key marks the rows that it trains. To the planner that seemed to need their gradient, though it needs only their ids. It still finds no overlap behind a tower of two or three
+operations, because it counts each of the optimizer's as a hop and takes those for the longest path. Counting none for operations on listed rows should mend that, and is untried.
+
 ## A table's pending rows
 
 Ordinary variables were enough for dense weights. For a table they were not, which was the first wrong guess: the number of rows varies, and a variable's shape does not.

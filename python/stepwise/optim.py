@@ -340,8 +340,11 @@ class Optimizer:
     ) -> list[Any]:
         """The updates and checks that hold a gradient back, and apply the one that is due."""
         (delay, after, tag), rate = terms, getattr(self, "learning_rate", 0.0)
-        due = delays.Stages(variable, delay, tag < 0).advance(fresh, rate, tag, after)
+        stages = delays.Stages(variable, delay, tag < 0)
+        fresh = stages.distinct(fresh)
+        due = stages.advance(fresh, rate, tag, after)
         effects = self._applied_when_due(variable, due, writer, checks, isinstance(rate, sw.Tensor))
+        delays.attribute_to_rows(effects, fresh.ids)
         return (
             [*effects, delays.check_can_wait(fresh.values, f"the gradient of {variable.name!r}")]
             if checks
@@ -352,7 +355,9 @@ class Optimizer:
         def make() -> sw.Update:
             due = delays.Stages(variable, backlog.stages, min(backlog.tags) < 0).drain()
             varies = backlog.tags != {tag} or isinstance(getattr(self, "learning_rate", None), sw.Tensor)
-            return sw.group(self._applied_when_due(variable, due, object(), checks, varies))
+            effects = self._applied_when_due(variable, due, object(), checks, varies)
+            delays.attribute_to_rows(effects, due.gradient.ids)
+            return sw.group(effects)
 
         with variable._nodes.scoped(**Scope()._asdict()):
             return contextvars.Context().run(make)

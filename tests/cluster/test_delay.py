@@ -298,3 +298,19 @@ def test_nothing_in_the_graph_keeps_delayed_steps_from_overlapping(cluster, kind
         step = Model().step(session, OPTIMIZERS[kind][0](0.05), delay=2, after=3, clip_norm=0.5)
         step.submit(batch(0)).result()
         assert "for 3 steps at once" in step.explain()
+
+
+@pytest.mark.parametrize("evict_idle", [None, 5])
+def test_nor_does_a_table_by_key(cluster, evict_idle):
+    table = sw.nn.KeyedEmbedding(g := sw.Graph(), "items", 64, 2, shards=3, evict_idle=evict_idle)
+
+    def tower(keys):
+        x = table(keys)
+        for _ in range(4):
+            x = sw.tanh(x + 1)
+        return (x - 1) ** 2
+
+    loss = sw.replicate(tower, 3)(g.input("keys", 60, "int64")).sum()
+    with cluster.session(f"keyed-overlap-{evict_idle}") as session:
+        step = session.compile(updates=sw.optim.Adagrad(0.05).minimize(loss, delay=2, after=3))
+        assert "for 3 steps at once" in step.explain()

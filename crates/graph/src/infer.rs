@@ -114,7 +114,7 @@ impl Graph {
             };
             if !are_distinct || *self.type_of(flag) != TensorType::fixed(DType::Bool, &[]) {
                 return Err(
-                    "it takes the distinct ids of as many rows, their values and a boolean scalar".into()
+                    "it takes a gradient's own distinct ids, which cannot be fed, its values and a boolean scalar".into()
                 );
             }
             check_rows(table_of(variable), self.type_of(ids), self.type_of(values))?;

@@ -104,6 +104,19 @@ def check_can_wait(values: Tensor, what: str) -> Tensor:
     return sw.check_finite(values * _HEADROOM[values.dtype.name], message)
 
 
+def attribute_to_rows(effects: list[Any], ids: Tensor | None) -> None:
+    """Has a table by key take these updates to train these rows, whichever ones they clear or apply."""
+    for update in effects:
+        if ids is not None and ids.graph is not None and isinstance(update, Update):
+            for node, (name, _) in update._changes.items():
+                changes = ids.graph.variables[name]._changes
+                is_stage = ids.graph.variables[name]._role == "Sparse"
+                changes[:] = [
+                    it._replace(ids=ids) if it.node == node and (is_stage or it.ids is not None) else it
+                    for it in changes
+                ]
+
+
 def _at(vector: Tensor, position: int) -> Tensor:
     """One element, as a view and not by a gather."""
     return vector[position : position + 1].reshape(())
@@ -131,9 +144,8 @@ class Stages:
         ]
 
     def advance(self, fresh: Gradient, rate: Any, tag: int, after: int) -> Due:
-        """Takes a new gradient in. For the first `after` steps it is due at once."""
+        """Takes in a new gradient, made `distinct`. For the first `after` steps it is due at once."""
         record, count, outer = self._entries, len(self._stages), conditions.current.get()
-        fresh = self._distinct(fresh)
         with self._record.graph.place(near=self._record):
             is_empty = record[1::2] == 0
             is_early = (_at(record, 0) < after) & is_empty.all()
@@ -154,7 +166,7 @@ class Stages:
             given = self._contents(earlier)
             contents.append(given if outer is None else self._contents(stage, outer, given))
         due = self._contents(self._stages[-1], *((is_early, fresh) if after else ()))
-        return Due(due, exists, rate, [*self._store(moved, contents, fresh.ids), known])
+        return Due(due, exists, rate, [*self._store(moved, contents), known])
 
     def drain(self) -> Due:
         """Takes nothing in."""
@@ -164,7 +176,7 @@ class Stages:
             known = self._check(((signs == 0) | (signs == self._for_stages(1 - 2 * self._is_sparse))).all())
             exists, rate = _at(signs, count - 1) != 0, _at(record, 2 * count)
         *contents, due = map(self._contents, self._stages)
-        return Due(due, exists, rate, [*self._store(moved, [None, *contents], due.ids), known])
+        return Due(due, exists, rate, [*self._store(moved, [None, *contents]), known])
 
     def _for_stages(self, value: int) -> np.ndarray:
         return np.where(np.arange(MOST_DELAY) < len(self._stages), float(value), 0.0)
@@ -178,7 +190,7 @@ class Stages:
     def _check(self, is_known: Tensor) -> Tensor:
         return sw.check(is_known, refusal(self._variable.name))
 
-    def _distinct(self, gradient: Gradient) -> Gradient:
+    def distinct(self, gradient: Gradient) -> Gradient:
         """With its ids from a sum of rows, which brings each to its shard."""
         nodes = self._variable._nodes
         if gradient.ids is None or nodes.value(gradient.ids) in nodes.distinct_ids:
@@ -196,16 +208,13 @@ class Stages:
         nodes.distinct_ids.add(nodes.value(ids))
         return Gradient(ids, values)
 
-    def _store(self, record: Tensor, contents: list[Any], trained: Tensor | None) -> list[Update]:
+    def _store(self, record: Tensor, contents: list[Any]) -> list[Update]:
         with setting(conditions.current, None):
             updates = [self._record.assign(record)]
             for stage, content in zip(self._stages, contents, strict=True):
-                first = len(stage._changes)
                 updates.append(stage.assign(_BLANK if content is None or self._is_sparse else content.values))
                 if content is not None and self._is_sparse:
                     updates.append(stage.scatter_assign(*content))
-                # A table by key goes by these to learn which of its rows the step trains.
-                stage._changes[first:] = [it._replace(ids=trained) for it in stage._changes[first:]]
         return updates
 
 

@@ -1,6 +1,6 @@
 //! Finds the critical chain: the variables that the next step has to wait for.
 
-use stepwise_graph::{NodeId, Op, Pure, Value, VariableRef};
+use stepwise_graph::{Node, NodeId, Op, Pure, Value, VariableRef};
 use stepwise_tensor::DType;
 
 use super::{Flow, Layout};
@@ -101,7 +101,16 @@ impl Flow<'_> {
             (Some(false), _) => 1..2,
         };
         let inputs = node.inputs[..unusual.start].iter().chain(&node.inputs[unusual.end..]);
-        inputs.map(|input| input.node).chain(node.after.iter().copied())
+        // The distinct slots of some keys are known long before their sums.
+        let source = |input: &Value| match self.node(input.node) {
+            sum @ Node { op: Op::SumRows { .. }, .. }
+                if input.output == 0 && self.takes_slots[input.node.index()] =>
+            {
+                sum.inputs[0].node
+            }
+            _ => input.node,
+        };
+        inputs.map(source).chain(node.after.iter().copied())
     }
 
     /// For each variable, about how long its update comes after some read of state that the step also updates.
