@@ -54,3 +54,27 @@ refused, and the checkpoint was listed again afterwards. A backup had come back,
 
 The judges' changes were read against the release before. `saved` rightly skips the naming of a checkpoint, which saves nothing, but nothing then checked that call's answer; `names` now does. `imports` excuses a
 missing name only because `names` checks it. The rule that was widened for a backup excused any refusal in the erased time, true or not. It now also needs the log to have really lacked the checkpoint.
+
+## Forks by linking
+
+| Where the source's layers go | Verdict |
+|---|---|
+| Link only the parts that nothing overlays | After any training, everything is overlaid |
+| In a first checkpoint of the fork | No new format. But a rollback to no checkpoint would give the bare initializer, in silence |
+| **In the first value, whose parts may now overlap** | Store format 7. Loads and exports laid parts in order already |
+
+Forks of forks would pile layers up, so a variable whose parts take over three times its size is still copied.
+
+A link reads nothing, but a fork of a damaged checkpoint must make no variable. So each part is read and checked first, and a fork reads the disk twice. On 8 cores of an overloaded box, `scripts/measure_store.py` gave these seconds.
+
+| | Restore | Fork by copying | Fork by linking |
+|---|---|---|---|
+| 0.25 GB | 0.14, 0.13, 0.17 | 0.45, 0.43, 0.47 | 0.34, 0.34, 0.29 |
+| 2.5 GB | 4.02, 1.28, 1.34 | 3.32, 3.50, 3.25 | 7.06, 3.57, 2.73 |
+
+The copying runs were 25 minutes earlier, beside restores of 0.18 and 1.47 s. So a fork writes nothing now, but still takes two to three loads, and the gain at the larger size is within the noise.
+One load would need the check to be the load itself. Its task would then hold a shard that the leader has not made room for.
+
+An index held a first value to the rules of one layer, so a large fork could not be recovered from the store. The tests' 200 seeds missed that, and 4 of 1,500 from 900000 found it.
+
+At the end of each `names` and `named-backups` seed, the oldest and newest checkpoints go into a real folder, and the deltas between them must give the full exports.

@@ -61,3 +61,16 @@ though their threads share one interpreter with the trainer's. `larkspur --input
 - **Reading four places at once** took 1 GB from 0.69 to 0.82 s down to 0.47 to 0.53 s, with the chunks thrown away. Doubling the chunks in flight then gave 0.33 to 0.44 s. In row order, neither more chunks nor larger ones had helped much, and those were the first guesses.
 - **Next:** the leader still takes a request for each megabyte, and a quorum's confirmation for each small read. A piece is copied two or three times at each end, which is the largest item in a move's profile.
   A new copy's pages are touched by its task's one thread.
+
+## A second pass
+
+| Cause | Change | GB/s before | After |
+|---|---|---|---|
+| A move waited for the leader's next review, which was most of its fixed 0.15 s | It is reviewed at once. Measured together with the next two | 0.29 for 80 MB | 0.90, 1.05 |
+| The new copy's task spent 0.46 s a gigabyte getting pages | Another thread gets them first, as it does for loads | About 0.85 for 800 MB | 1.18 |
+| A side link's thread takes 1.4 core-seconds a gigabyte | Four links, for two | | |
+| The earliest parcel took the whole window, so one link worked at a time | Beyond 4 MiB in flight, the next parcel goes | 0.72, 0.74 for feeds of 16 MB | 1.81 |
+| `session.export` wrote through the page cache on one thread | Direct writes on eight | 1.0 for 160 MB | 0.92 |
+| The same | From buffers on huge pages | 0.92 | 1.39 |
+
+These are single medians of three from 8 cores of a box whose load was over 100. Chunks of 2, 4 or 8 MB gained no more than the runs differ. A gigabyte read still costs 3.5 to 4 core-seconds, of which copies are the largest part.

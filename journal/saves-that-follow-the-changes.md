@@ -95,3 +95,38 @@ Listing everything at every save would close the rest, at 750 pages of a bucket'
 `the_longest_turns_with_twelve_terabytes` has 753,600 parts in 1,600 shards. It times the coordinator alone, and not the encoding of its records and messages. The old code was not timed with it.
 
 Its longest turns were 33 to 44 ms in saves and 18 to 21 ms in a scrub. Those of a recovery were 107 to 407 ms, nearly all for recipes, so a turn now stops at 65,536 parts of those. One run since had 48 ms in saves, 30 in the scrub and 73 in the recovery.
+
+## The shorter listing, judged again
+
+A scripted test deleted one old part of 60,000 between two periodic saves. The second was acknowledged, and could not be restored. `1ba85748` would have noticed, and at 750,000 parts the next sweep is 25 minutes away.
+
+Nothing can show that N objects are still there in fewer than N/1,000 requests. So no check is both complete and free of the model's size.
+
+| Option | Verdict |
+|---|---|
+| Each save lists another slice | At 12 TB that still acknowledges up to 23 bad saves |
+| Each save lists everything | A save of one row then costs 750 requests |
+| **A save may list 2,000 names for each part that it wrote, beyond 32,768** | Compaction bounds a shard's parts, so a job that changes every shard is checked in full, for two more requests a part at most |
+
+What is left is a tiny save beside a huge table that does not change. `docs/promises.md` says so. The listings go 16 at a time, by prefixes of about 8,000 names, and are compared off the leader's thread, as those of named saves now are.
+The tests of `large_catalogs.rs` change every shard, so they now lower that allowance to stay on the shorter path, and a new one has the default.
+
+Three runs of the catalog of 12 TB, in the tests' own build on 4 cores of an overloaded box, had these longest turns: saves 40, 47 and 36 ms; a named save 46, 56 and 42; the scrub 24, 24 and 19;
+the recovery 122, 71 and 78; its loads 198, 90 and 79.
+
+## What a save to S3 costs
+
+32 parameter tasks saved to SeaweedFS on the same 4 cores, while they trained.
+
+| Core-seconds a gigabyte | Before | Now |
+|---|---|---|
+| Reading `/proc/net/tcp`, each second for each write older than 2 s | 2.2 and up | Only after 6 s, and not again once the queue is empty |
+| SHA-256 for the signature | 0.6 | None under TLS. That case was not run |
+| Keeping old rows | 0.4 | The same |
+| All of the tasks' threads for the store | 7.4, 4.0, 5.0 | 1.3, 1.4, in saves of half the size |
+| SeaweedFS itself | 11 to 15 | The same |
+
+We guessed that SeaweedFS was compressing the parts, or disliked their size or their signatures. No content type, no size from 1 to 32 MB and no unsigned body changed its cost by more than the runs differ.
+
+On 300 real machines a save of 25.7 GB took 68 s. The store was the bound: machines sent about 9 MB/s while their pace allowed 64, and the save went on for some 20 s after training had ended.
+Reading the pace found two faults all the same. A task's least rate halved once the first of its two shards was saved, and a save could be stretched to 48 s. It is now 24.

@@ -36,5 +36,7 @@ These did not:
 - **An abandoned loop counts as one that will be resumed,** even if its run had no name and its session has closed. Another loop accepts the loss of its unsaved batches, and returned 10 for 1,010. The promise says so, but nobody can run those batches again.
 - **Nothing clears such a loop.** So a later `fit` with `final_save=False` needs the store in order to end. With the store away it ran its batches, and raised `OutcomeUnknown` after its `patience`.
 
-**Three more seeds of `backups`.** After the changes to saves, all of seeds 0 to 239 still kept the promises, but none fell back to a backup, which their test requires. 34 of the next 960 do, and the test now also runs the first three of those.
-At that rate none in 240 is unlikely, and we have not found out why. Nobody else has checked this change.
+**More seeds of `backups`.** After the changes to saves, all of seeds 0 to 239 still kept the promises, but none fell back to a backup, which their test requires. At first three later seeds that did were added.
+The cause was chance. A shard must be lost between a backup's return and the repair, and only one of the four lists of faults crashes anything. Each of the next 27 blocks of 240 seeds fell back 3 to 16 times, and 8.5 on average.
+The first block's scenarios are poorer: with the same scenarios and six other draws of the network's and the store's delays, it fell back 2, 9, 5, 2, 5 and 2 times. So about one change of timing in fifty leaves it with none.
+The added seeds kept the test as strict, but would have stopped meeting their case. It now runs seeds 0 to 719, with its floors tripled. The rate at `1ba85748` was not measured. Nobody else has checked this change.
