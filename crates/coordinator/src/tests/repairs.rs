@@ -608,7 +608,9 @@ fn a_manifest_that_could_not_be_deleted_does_not_pass_for_a_backup() {
 /// Gives the manifests the oldest version that is read.
 fn as_in_version_3(store: &mut Store) {
     for bytes in store.values_mut().filter(|bytes| bytes.starts_with(b"stepwise manifest ")) {
-        bytes["stepwise manifest ".len()] = b'3';
+        let body = bytes.splitn(2, |&byte| byte == b'\n').last().unwrap();
+        let header = format!("stepwise manifest 3 {:016x}\n", twox_hash::XxHash3_64::oneshot(body));
+        *bytes = [header.as_bytes(), body].concat();
     }
 }
 
