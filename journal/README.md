@@ -10,6 +10,8 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Every kernel against NumPy](kernels-against-numpy.md)
 - [Packed products and fused layers](packed-products-and-fused-layers.md), and [kernels with AVX2 on shared cores](kernels-on-shared-cores.md)
 - [Sums that do not depend on the sharding](whole-sharded-variables.md)
+- [Packed products and fused layers](packed-products-and-fused-layers.md)
+- [Sums that do not depend on the sharding](whole-sharded-variables.md), and [whole tables in slices](whole-tables-in-slices.md)
 - [Control flow and cancelling](control-flow.md)
 - [A batch as a function of its position](data-order.md)
 - [Evaluating on fixed weights](evaluating.md)
@@ -86,7 +88,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [One search, once the costs were right](one-search.md)
 - [Why one search lost to the hand, and what mended most of it](linear-clustering.md)
 - [Routing on tasks, for the user with one box](routing-on-tasks.md)
-- [Bags and many tables](bags-and-many-tables.md)
+- [Bags and many tables](bags-and-many-tables.md), [a production-size ranker on slow links](a-ranker-on-slow-links.md), and [a fair PyTorch to compare with](a-fair-pytorch.md)
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)
 - [Suspecting early, and making that cheap](suspecting-early.md)

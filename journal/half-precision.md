@@ -13,4 +13,4 @@ The planner and the workers needed no change: the rounding is row-wise, so shard
 
 **What failed first.** One check of "is it a float?" in the gradients was missed, so `sw.grad` silently gave zeroes. The tests now compare every public function, and gradients through branches and loops, with float32.
 
-**Not built: gradients in 16 bits between machines.** To round what a machine sends would make the bits depend on the placement. Every node of the tree of replicas would have to round, wherever it is summed, as part of the graph.
+[Gradients in 16 bits between machines](a-ranker-on-slow-links.md#sixteen-bits) came later.

@@ -54,5 +54,5 @@ Besides the tests, 700 random graphs of these operations on 2 to 6 shards equall
 - Several lookups of one table, as of both ends of each edge, have their ids joined before the sum. The planner gives the sum the parts instead.
 - `segment_max` runs on all shards at once. Of two equal maxima the earlier stays, so comparing the shards' results in order keeps the sign of a zero.
 
-**Left.** A shard's piece is one tensor, so `(v * v).sum()` needs a shard's worth of free memory. A sort along the sharded axis gathers its input, and `explain()` says so.
+**Left.** `(v * v).sum()` needed a shard's worth of free memory, until it ran [in slices](whole-tables-in-slices.md). A sort along the sharded axis gathers its input, and `explain()` says so.
 A sample sort would give pieces whose lengths depend on the data, and every divided tensor has fixed ones.

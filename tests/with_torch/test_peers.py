@@ -3,7 +3,7 @@
 import pytest
 
 
-@pytest.mark.parametrize("flags", ["dlrm", "tables --tables 12 --products mkl --workers processes"])
+@pytest.mark.parametrize("flags", ["dlrm", "tables --tables 12 --products mkl"])
 def test_losses_follow_pytorchs(flags):
     pytest.importorskip("fbgemm_gpu")
     from peers import pytorch_dlrm

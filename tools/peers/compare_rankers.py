@@ -3,7 +3,7 @@
     scripts/check-torch rankers
     scripts/check-torch rankers --turns 1 "tables --tables 50 --examples 1024"
 
-It prints examples a second. A ratio is to the fastest way of running PyTorch in that turn.
+It prints examples a second.
 """
 
 from __future__ import annotations
@@ -16,7 +16,8 @@ from pathlib import Path
 
 MODELS = ["dlrm", "dlrm --examples 512 --most-rows 200000", "tables", "tables --tables 400 --examples 128"]
 OURS = [sys.executable, "-m", "stepwise.bench", "--save-every", "0", "--json"]
-THEIRS = [sys.executable, str(Path(__file__).with_name("pytorch_dlrm.py")), "--workers"]
+HUGE_PAGES = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"
+THEIRS = ["env", HUGE_PAGES, sys.executable, str(Path(__file__).with_name("pytorch_dlrm.py"))]
 
 
 def rate(command: list[str]) -> int:
@@ -31,16 +32,11 @@ def main() -> None:
     parser.add_argument("--seconds", default="10")
     parser.add_argument("--products", choices=["onednn", "mkl"], default="onednn")
     given = parser.parse_args()
-    print("| Model | Stepwise | PyTorch, threads | PyTorch, processes | Ratio |\n|---|---|---|---|---|")
+    print("| Model | Stepwise | PyTorch | Ratio |\n|---|---|---|---|")
     for model in given.models * given.turns:
         flags = [*model.split(), "--seconds", given.seconds]
-        ours = rate(OURS + flags)
-        theirs = [
-            rate([*THEIRS, it, "--products", given.products, *flags]) for it in ("threads", "processes")
-        ]
-        print(
-            f"| `{model}` | {ours:,} | {theirs[0]:,} | {theirs[1]:,} | {ours / max(theirs):.2f} |", flush=True
-        )
+        ours, theirs = rate(OURS + flags), rate([*THEIRS, "--products", given.products, *flags])
+        print(f"| `{model}` | {ours:,} | {theirs:,} | {ours / theirs:.2f} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -6,14 +6,15 @@
 It needs PyTorch, FBGEMM and Stepwise, from which it takes the benchmark's first weights and batches. Those
 are in memory, and divided among the workers, before the clock starts.
 
-Each core has a worker, which looks up one replica's bags and runs its network. The workers then share the
+Each core has a process, which looks up one replica's bags and runs its network. The workers then share the
 sum of the dense gradients and all updates, and a busy table is divided among several by its rows. Try each
-choice of `--products` and `--workers`, and take the fastest.
+choice of `--products`, and take the fastest.
 """
 
 from __future__ import annotations
 
 import argparse
+import contextlib
 import ctypes
 import itertools
 import json
@@ -21,7 +22,6 @@ import math
 import mmap
 import multiprocessing
 import os
-import threading
 import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -36,11 +36,13 @@ from stepwise.bench import Options, dlrm, files
 from stepwise.bench.job import Tasks
 
 BATCHES = 16
-WARM_UP_STEPS = 3
+"""The first pass over them is not timed, since each process maps its pages then."""
+MOST_STEPS = 1 << 20
 PIECE = 1 << 16
 """So many dense weights are summed and updated at once, within a core's cache."""
 SHARES_A_WORKER = 3
 """No share of a table has more than a third of one worker's ids, unless a single row does."""
+MADV_COLLAPSE = 25
 SUM, ON_HOST = 0, torch.tensor([3], dtype=torch.int32)
 """FBGEMM's codes."""
 
@@ -65,6 +67,16 @@ class OneDnnLinear(torch.autograd.Function):
         of_x = onednn_product(grad, weight.T) if needs_x else None
         of_weight = onednn_product(x.T, grad) if weight.is_contiguous() else onednn_product(grad.T, x).T
         return of_x, of_weight, grad.sum(0) if needs_bias else None
+
+
+def shared(*shape: int) -> torch.Tensor:
+    """Zeroes that all workers see, on huge pages if the system has them."""
+    memory = mmap.mmap(-1, 4 * math.prod(shape))
+    memory.madvise(mmap.MADV_HUGEPAGE)
+    zeroes = torch.frombuffer(memory, dtype=torch.float32).zero_()
+    with contextlib.suppress(OSError):
+        memory.madvise(MADV_COLLAPSE)
+    return zeroes.view(shape)
 
 
 def as_stored(x: torch.Tensor) -> torch.Tensor:
@@ -95,7 +107,7 @@ class Work(NamedTuple):
 class Tables:
     """All the tables, end to end, behind FBGEMM's kernels. Its module cannot divide one table's update."""
 
-    def __init__(self, ranker: dlrm.Ranker, shape: dlrm.Shape, shared: Callable[..., torch.Tensor]) -> None:
+    def __init__(self, ranker: dlrm.Ranker, shape: dlrm.Shape) -> None:
         rows, widths = np.array([it[:2] for it in shape.tables]).T
         self.starts, self.rows, columns = (
             torch.tensor(np.append(0, it.cumsum())) for it in (rows * widths, rows, widths)
@@ -130,23 +142,23 @@ class Tables:
 
 
 class Trainer:
-    def __init__(self, ranker: dlrm.Ranker, shape: dlrm.Shape, products: str, workers: str) -> None:
-        self.shape, self.replicas, self.forks = shape, ranker.towers, workers == "processes"
+    def __init__(self, ranker: dlrm.Ranker, shape: dlrm.Shape, products: str) -> None:
+        self.shape, self.replicas = shape, ranker.towers
         self.linear: Callable[..., torch.Tensor] = OneDnnLinear.apply
         if products == "mkl":
             self.linear = lambda x, weight, bias: F.linear(x, weight.T, bias)
-        self.tables = Tables(ranker, shape, self.shared)
+        self.tables = Tables(ranker, shape)
         layers = [*ranker.bottom, *itertools.chain(*ranker.cross), *ranker.top]
         self.layers = [
             [None if it is None else self.weight(it) for it in (layer.weight, layer.bias)] for layer in layers
         ]
         self.weights = [it for layer in self.layers for it in layer if it is not None]
         self.values = [as_stored(it.detach()).view(-1) for it in self.weights]
-        self.totals = [self.shared(len(it)).fill_(dlrm.INITIAL_ACCUMULATOR) for it in self.values]
-        self.gradients = [[self.shared(len(it)) for it in self.values] for _ in range(self.replicas)]
+        self.totals = [shared(len(it)).fill_(dlrm.INITIAL_ACCUMULATOR) for it in self.values]
+        self.gradients = [shared(self.replicas, len(it)) for it in self.values]
         self.of_pooled, self.losses = (
-            self.shared(ranker.batch_size, self.tables.width),
-            self.shared(self.replicas),
+            shared(ranker.batch_size, self.tables.width),
+            shared(self.replicas),
         )
         piece = min(PIECE, sum(map(len, self.values)) // self.replicas)
         self.pieces = [
@@ -154,17 +166,11 @@ class Trainer:
             for at, it in enumerate(self.values)
             for start in range(0, len(it), piece)
         ]
-        self.barrier = (multiprocessing if self.forks else threading).Barrier(self.replicas)
-
-    def shared(self, *shape: int) -> torch.Tensor:
-        """Zeroes that all workers see, on huge pages if the system has them."""
-        memory = mmap.mmap(-1, 4 * math.prod(shape), mmap.MAP_SHARED if self.forks else mmap.MAP_PRIVATE)
-        memory.madvise(mmap.MADV_HUGEPAGE)
-        return torch.frombuffer(memory, dtype=torch.float32).view(shape)
+        self.barrier = multiprocessing.Barrier(self.replicas)
 
     def weight(self, variable: sw.Variable) -> torch.Tensor:
         first = as_stored(first_value(variable))
-        stored = self.shared(*first.shape).copy_(first)
+        stored = shared(*first.shape).copy_(first)
         return (stored if stored.shape == variable.shape else stored.T).requires_grad_()
 
     def divide(self, columns: dict[str, np.ndarray]) -> list[Work]:
@@ -199,16 +205,12 @@ class Trainer:
         of_pooled, *gradients = torch.autograd.grad(loss, [pooled, *self.weights])
         self.of_pooled[worker * len(pooled) :][: len(pooled)] = of_pooled
         self.losses[worker] = loss.detach()
-        gradients = [as_stored(it).reshape(-1) for it in gradients]
-        if self.forks:
-            torch._foreach_copy_(self.gradients[worker], gradients)
-        else:
-            self.gradients[worker] = gradients
+        torch._foreach_copy_(
+            [it[worker] for it in self.gradients], [as_stored(it).ravel() for it in gradients]
+        )
         self.barrier.wait()
         for at, piece in self.pieces[worker :: self.replicas]:
-            summed = self.gradients[0][at][piece]
-            for other in self.gradients[1:]:
-                summed += other[at][piece]
+            summed = self.gradients[at][:, piece].sum(0)
             total = self.totals[at][piece].addcmul_(summed, summed)
             self.values[at][piece].addcdiv_(summed, total.sqrt(), value=-dlrm.RATE)
         for table, bags in work.updates:
@@ -228,35 +230,38 @@ class Trainer:
             x = self.linear(x, *next(layers)).relu_()
         return F.binary_cross_entropy_with_logits(self.linear(x, *next(layers)).ravel(), labels)
 
-    def train(self, batches: list[list[Work]], steps: int) -> tuple[list[float], list[float]]:
-        """Each step's loss, and the seconds after which it ended."""
-        found, began = self.shared(2, steps).numpy(), time.monotonic()
+    def train(self, batches: list[list[Work]], steps: int, seconds: float = math.inf) -> list[list[float]]:
+        """Each step's loss, and when it ended. It stops early, so many `seconds` after the first pass."""
+        end = shared(1).fill_(steps).numpy()
+        found, began = shared(2, steps).numpy(), time.monotonic()
 
         def run(worker: int, core: int) -> None:
             os.sched_setaffinity(0, {core})
-            use_one_core()
             try:
-                for step, works in zip(range(steps), itertools.cycle(batches)):
-                    found[:, step] = self.step(worker, works[worker]), time.monotonic() - began
+                for step, works in enumerate(itertools.cycle(batches)):
+                    if step >= end[0]:
+                        break
+                    loss = self.step(worker, works[worker])
+                    if worker == 0:
+                        found[:, step] = loss, time.monotonic() - began
+                        if step > BATCHES and found[1, step] - found[1, BATCHES] > seconds:
+                            # The others may have begun the next step.
+                            end[0] = min(end[0], step + 2)
             except BaseException:
                 self.barrier.abort()
                 raise
 
-        kind: Any = multiprocessing.get_context("fork").Process if self.forks else threading.Thread
         cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
-        workers = [kind(target=run, args=it) for it in zip(range(self.replicas), cores, strict=False)]
+        workers = [
+            multiprocessing.get_context("fork").Process(target=run, args=it)
+            for it in zip(range(self.replicas), cores, strict=False)
+        ]
         for worker in workers:
             worker.start()
         for worker in workers:
             worker.join()
         assert not self.barrier.broken, "a worker has failed"
-        return found[0].tolist(), found[1].tolist()
-
-
-def use_one_core() -> None:
-    # A thread's first call would otherwise reset its count.
-    torch.get_num_threads()
-    torch.set_num_threads(1)
+        return found[:, : int(end[0])].tolist()
 
 
 def first_value(variable: sw.Variable) -> torch.Tensor:
@@ -295,11 +300,9 @@ def compare(ranker: dlrm.Ranker, trainer: Trainer, steps: int) -> dict[str, Any]
 
 def measure(ranker: dlrm.Ranker, trainer: Trainer, seconds: float) -> dict[str, Any]:
     batches = [trainer.divide(it) for it in first_batches(ranker, BATCHES)]
-    first_losses, times = trainer.train(batches, WARM_UP_STEPS)
-    steps = math.ceil(seconds / (times[-1] - times[-2]))
-    _, times = trainer.train(batches, WARM_UP_STEPS + steps)
-    rate = steps * ranker.batch_size / (times[-1] - times[WARM_UP_STEPS - 1])
-    return {"examples_per_second": round(rate), "first_losses": first_losses}
+    losses, times = trainer.train(batches, MOST_STEPS, seconds)
+    rate = ranker.batch_size / np.diff(times[BATCHES:]).mean()
+    return {"examples_per_second": round(rate), "first_losses": losses[:3]}
 
 
 def main(arguments: list[str] | None = None) -> dict[str, Any]:
@@ -311,18 +314,17 @@ def main(arguments: list[str] | None = None) -> dict[str, Any]:
         parser.add_argument(f"--{flag.replace('_', '-')}", type=int, default=getattr(Options, flag))
     parser.add_argument("--replicas", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--products", choices=["onednn", "mkl"], default="onednn")
-    parser.add_argument("--workers", choices=["threads", "processes"], default="threads")
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument(
         "--compare", type=int, metavar="STEPS", help="compare so many losses, and time nothing"
     )
     given = parser.parse_args(arguments)
-    use_one_core()
+    torch.set_num_threads(1)
     wanted = Options(given.name, most_rows=given.most_rows, tables=given.tables, examples=given.examples)
     with files.with_folder(wanted) as options:
         shape = dlrm.SHAPES[given.name](options)
         ranker = dlrm.Ranker(shape, options, Tasks(["parameter"], ["compute"] * given.replicas))
-        trainer = Trainer(ranker, shape, given.products, given.workers)
+        trainer = Trainer(ranker, shape, given.products)
         return (
             compare(ranker, trainer, given.compare)
             if given.compare
@@ -332,7 +334,7 @@ def main(arguments: list[str] | None = None) -> dict[str, Any]:
 
 if __name__ == "__main__":
     # glibc would map each large tensor anew, at a page fault for every 4 KiB.
-    M_TRIM_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -4, -8
-    for setting in [(M_TRIM_THRESHOLD, -1), (M_MMAP_MAX, 0), (M_ARENA_MAX, 1)]:
+    M_TRIM_THRESHOLD, M_MMAP_MAX = -1, -4
+    for setting in [(M_TRIM_THRESHOLD, -1), (M_MMAP_MAX, 0)]:
         ctypes.CDLL(None).mallopt(*setting)
     print(json.dumps(main()))

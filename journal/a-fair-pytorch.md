@@ -1,0 +1,1 @@
+# A fair PyTorch to compare with

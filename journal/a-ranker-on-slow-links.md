@@ -1,0 +1,48 @@
+# A production-size ranker on slow links
+
+**Problem.** `dlrm` should make 35 steps a minute on 60 machines with links of 1 Gbit/s, and 50 with bfloat16. Five of its tables take 20 GB each, and a machine has 16 GiB.
+
+**Method.** We gave the planner the benchmark's own step at full size, with 10 machines of 4 parameter tasks, 50 of 8 compute tasks and links of 125 MB/s, and read each machine's bytes from the plan.
+Dense weights, sums and their gradients have exact sizes there, and distinct rows are its estimates. Times are its forecasts.
+
+**The best layout by hand** reduce-scatters and all-gathers 64 MB over the 50 compute machines, which is 126 MB each way. For each table it sends the fewer of a machine's sums and its truly distinct rows, with the large tables divided by columns.
+That adds 16.6 MB with the ids, so the busiest link carries 142 MB, or 72 in 16 bits.
+
+| Each row adds to the one above | Busiest link, MB a step | Forecast, s a step |
+|---|---|---|
+| Large tables by rows | 553 | 10.1 |
+| Their bags summed in parts | 333 | 4.3 |
+| No table has more shards than a machine has tasks, and distinct rows are estimated from ranks | 188 | 2.6 |
+| Every owner has a stripe of each large weight, and the order allows for shared links | 170 | 2.2 |
+| A gradient goes straight to each part | 158 | 2.2 |
+| Small variables are placed in the order of their traffic | 158 | 2.0 |
+| bfloat16 | 86 | 1.4 along the chain |
+
+So the plan has 1.11 times the best layout's bytes, and 1.2 times in 16 bits. The first row's estimate of distinct rows was too high by a factor of about two.
+The links alone would allow 47 and 87 steps a minute. But a step is a chain: sums leave the shards, towers run, gradients return, and rows are updated. A parameter machine's link carries about 105 MB in each of those directions, and mostly not at once.
+
+## Parts, and not columns
+
+A table divided by columns keeps the order of a bag's sum. But every machine then receives and routes all of its ids, which for the busiest table are 41 MB and 1.2 core-seconds a step. `RowAdagrad` would also need a sum across machines for each distinct row.
+And a shard is a range of rows in the store, in reads, in copies and in exports.
+
+A sum for each range of rows sends one more vector for each part, divides the ids and their work, and leaves the variable alone. It changes the order, so the graph has to say it.
+`embedding_bag` picks each part's ids with ordinary masks, and the planner works out from those which shards a lookup can name. There is no new operation, and all of a row's gradients are in one part, so their order stays.
+
+One parameter machine at the full batch, with a quarter of the busiest table and one small table, took 0.53 s a step on loopback: 305 ms of processor to route, 296 to read rows, 155 to pool, 209 to combine and 305 to write.
+Its pooling was all on one task, so tasks may now hold a junction's rows in a third of their free memory, and not an eighth.
+
+## Sixteen bits
+
+To round what a machine sends would make the bits depend on the placement. So every addition in the tree of replicas rounds, wherever it is done. `Widen` is a cast whose gradient is rounded, and the rest follows from the usual rules.
+After 16 steps on 24 towers the loss was 0.674586, against 0.674588 in float32. Each tower widens the weights by itself, where once for each machine would do.
+Rows that travel singly stay float32, since their sums would have to round at each node too.
+
+## What we had wrong
+
+- Layers did not leave as they were made. Their sends had the shorter paths to the end of the step, so a tower made up to twelve products before it sent any.
+- The gradients of rows shared a message with those of the biases, and so left last, though they are on the longest chain.
+- Stripes were at least a quarter of an owner's share, so medium weights all fell on the first owners, whose links had 188 MB against the last ones' 89.
+- All of a table's parts read one gradient, so it went down a tree, and each of four parameter machines passed 41 MB on to the others.
+- Owners took every table, and so sent rows where sums had been planned.
+- Tasks that were over half full got shards by their bytes alone, and at this size all are. Crowding is now measured against the mean.
