@@ -1,1 +1,33 @@
 # A fair PyTorch to compare with
+
+**Problem.** On 32 cores our PyTorch peer kept about 6 busy, and made 3,700 examples a second of `dlrm` against our 12,200. That ratio flattered us.
+
+| PyTorch on 32 virtual cores of a Zen 3, examples a second | `dlrm` | `tables` |
+|---|---|---|
+| A thread for each core, with a busy table's update divided by rows | 3,926 | 14,398 |
+| A process for each core, over shared memory | 9,160 | 29,883 |
+| And huge pages, one sum for each piece, and a warm-up of 16 steps, in another sitting | 8,070, 8,781, 9,323 | 33,162, 32,709, 41,718 |
+
+We had guessed that the busiest table held up one thread. But dividing it gained little, and it was threads themselves that were slow. They lost on all six shapes, and were removed after `c1a54ed0`.
+On 8 cores, huge pages by themselves gave 6% and 11%, in one pair each. [The ratios](../docs/performance.md#ranking-models) are now 1.2 to 2.0.
+
+## Our own bottleneck
+
+Products are 81% of `dlrm`'s processor time on 8 cores, and PyTorch has the same products to make. On 32 cores about a quarter of the time is idle in both models.
+In a trace on 8 cores, equal towers took from half of the step to nine tenths, and the tables were updated only after the slowest.
+
+**Rows' gradients first** was tried again, by giving their sums the greatest urgency, much as in `0c886356`. It always ran first in its pair.
+
+| | With it | Without |
+|---|---|---|
+| `dlrm` | 9,443, 11,985, 11,547 | 11,511, 12,460, 11,494 |
+| `tables` | 71,397, 72,822, 76,673 | 65,312, 58,846, 72,346 |
+
+It won every pair of `tables`, but by less than the runs differ, so it was not kept. It deserves longer runs. In `tables` one parameter task also had 37 ms of work queued, about twice the mean, perhaps because all ragged bags are guessed to be of one length.
+
+Page faults grow rarer as a run goes on: on 8 cores there were 1.1 an example in 14 s, and 0.5 in 40.
+
+## Loading
+
+We timed TorchRec's `DLRM_DCN` from `sw.torch.load` to the first result, on 4 cores of a busy box: 6.2 s for 8 tables, 11.1 for 26 and 29.8 for 100.
+The check of short lengths made a fake tensor for every pair of features. Sharing those left 25.5 s. About two thirds of that is inside `torch.export` and its decompositions, which trace the module twice.

@@ -46,3 +46,12 @@ Rows that travel singly stay float32, since their sums would have to round at ea
 - All of a table's parts read one gradient, so it went down a tree, and each of four parameter machines passed 41 MB on to the others.
 - Owners took every table, and so sent rows where sums had been planned.
 - Tasks that were over half full got shards by their bytes alone, and at this size all are. Crowding is now measured against the mean.
+
+## On real machines
+
+[The rates](../docs/performance.md#ranking-models) missed both targets. In float32 the busiest machine sent 158 MB a step, as planned, and a step took 2.5 s until the first save, against a forecast of 2.0.
+
+- **A save of 11 GB shares the full links.** In both runs with saves, a link was then taken to be cut, which cost an epoch and a pause of 9 or 15 s.
+- **Machines were marked as slow for lags of 20 to 50 ms,** in steps of 2,500. The float32 run ended on 25 of its 50 compute machines.
+- **In bfloat16 all links carried 0.58 of the bytes, but the busiest carried more.** Every small table that `explain()` listed was on 3 of the 10 parameter machines, and in the next run on 4.
+  New shards avoid slow machines, and we infer that the marks of the run before still stood. Shards now ignore a lag that is shorter than their own transfers. That has not been run there.
