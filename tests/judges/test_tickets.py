@@ -131,7 +131,8 @@ class Forger:
     def loss_not_told(self):
         # A client that had left before the loss was told nothing, so there would be nothing to hide from it.
         told = {call["client"] for call in self.calls if call.get("outcome") == "StepsLost"}
-        victim = next(call["client"] for call in self.lost if call["client"] in told)
+        # A step that was replayed is not among `lost`, so there may be none of theirs.
+        victim = next((call["client"] for call in self.lost if call["client"] in told), min(told))
         for call in self.calls:
             if call.get("outcome") == "StepsLost" and call["client"] == victim:
                 call.update(outcome="Unavailable", losses=[])
