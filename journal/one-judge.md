@@ -69,3 +69,27 @@ Other changes, which a second reader should weigh:
 
 The eight `scripts/measure_*` went, since nothing tested them. `stepwise bench` has `larkspur` with `--faults`, `--copies`, `--save-every` and `--record`, and `checkpoints` and `bulk`.
 It has nothing for the cost of one save beside the calm around it, a full save beside ordinary ones, a restore through a narrow link, or the timeline of a remedy. The entries that cite the scripts can be repeated at `77ade63e`.
+
+## A second reading
+
+A model that did not write the merge compared it with `77ade63e`: each rule, and each test's limits, seeds, load and schedule. **With these four things mended, it is as strict.**
+
+| What was weaker | Now |
+|---|---|
+| A watch on memory that crashed recorded no peaks, so `memory` passed. Chaos, lossless and mixed used to report from the main thread | The watch must end without an error, or `complete` fails |
+| The hostile users of `accounts` stopped with the faults, and spared its last requests and its audit | They go on to the end again |
+| `--survivable --copies 1` gave one copy, and so excused rollbacks | It has two again, whatever is asked |
+| `test_clerks` no longer doctored `bounded` | It does |
+
+No workload's usual schedule leaves out a kind where links can be cut and impaired. The lists of `storms`, `volleys`, `damage`, `backups`, `runbook` and `singles` equal the old ones, in order, so a seed draws from the same list.
+Seventeen more doctorings of real records of `accounts` and `turnover` each broke the rule that they should. The changes under "What differs" are sound, the one for moves during `drain_holders` too.
+Two are not in that list: `accounts` has the seed 1 by default, where it had 0, though every test gives its own; and under `--survivable` a machine's loss that costs a step breaks `losses`, but no longer `causes` as well.
+
+At a load of 110, the forgery `loss_not_told` of `test_tickets` found nobody to doctor, though the record broke no rule. It looked only at lost steps that were sent once, and the only one was the opening client's. It did so before the merge too.
+It now picks the same client whenever there is one, and otherwise another that was told. That was tried on the very record that had failed.
+
+Three other changed tests were read too:
+
+- `a28dff23`: the ONNX tests pass `trainable=`. Their expected values and tolerances are the same, and new tests hold the refusal without it.
+- `8480f336`: the seeds of backups include all the old ones, and the floors grew with them.
+- `01b01c79`: the seeds of reshards include all the old ones, but the floors stayed, so they ask 6% less of each seed. They measure coverage and are no promise. Why the count fell to 2,999 was not traced.

@@ -68,7 +68,7 @@ def spoil(rule: str, calls: list[dict]) -> None:
             calls[:] = [call for call in calls if call["op"] != "knock"]
 
 
-@pytest.mark.parametrize("rule", [*(rule.__name__ for rule in RULES), "causes", "complete"])
+@pytest.mark.parametrize("rule", [*(rule.__name__ for rule in RULES), "bounded", "causes", "complete"])
 def test_a_doctored_record_is_caught(recorded, rule):
     doctored = copied(recorded)
     spoil(rule, doctored.calls["clerks"])

@@ -3,6 +3,9 @@
 import pytest
 from judging import broken, made_up
 
+from judge.record import load
+from judge.runner import options_for
+from judge.site import Site
 from judge.workloads.chains.checker import ROWS, advance
 
 FIRST = [0] * ROWS
@@ -108,3 +111,14 @@ def test_only_a_fault_that_did_not_wait_for_calm_is_felt_after_its_end():
     assert judged("fault", {"start": -13, "end": -11, "unsettled": True}) == []
     assert "losses_have_causes" in judged("fault", {"start": -14, "end": -13, "unsettled": True})
     assert "losses_have_causes" in judged("fault", {"start": 2, "end": 2.9})
+
+
+def test_a_watch_on_memory_that_crashes_is_caught(tmp_path, monkeypatch):
+    monkeypatch.setattr("judge.watch.peaks", lambda _: 1 / 0)
+    with Site(tmp_path, options_for(["chains"])).running():
+        pass
+    assert list(broken(load(tmp_path))) == ["complete"]
+
+
+def test_survivable_storms_have_two_copies_whatever_is_asked():
+    assert options_for(["accounts"], survivable=True, copies=1).copies == 2

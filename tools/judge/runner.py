@@ -21,7 +21,7 @@ def options_for(workloads: list[str], **given: Any) -> Options:
     if given.get("faults") in SCENARIOS:
         workloads = list(dict.fromkeys(["chains", *workloads]))
     implied = {"seconds": 0} if given.get("least_faults") else {}
-    implied |= {"copies": 2} if given.get("survivable") else {}
+    given |= {"copies": 2} if given.get("survivable") else {}
     implied |= {"faults": "outside", "links": False, "s3": False} if given.get("connect") else {}
     return Options(workloads, **WORKLOADS[workloads[0]].defaults | implied | given)
 

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import json
 import subprocess
+import threading
 import traceback
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -52,7 +53,7 @@ class Site:
         with self.stack:
             own = self.options.store or self.folder / "cluster" / "store"
             self.store = Bucket(self.folder / "s3", self.stack) if self.options.s3 else Folder(own)
-            with at_work([Watch(self.record, self._clusters)], Watch.work), self.life("run"):
+            with at_work([Watch(self.record, self._clusters)], self._keep_watch), self.life("run"):
                 yield
             for cluster in self._clusters:
                 died = [node.name for node in cluster.nodes if node.has_died()]
@@ -68,6 +69,11 @@ class Site:
                 yield
         except Exception:
             traceback.print_exc()
+
+    def _keep_watch(self, watch: Watch, stop: threading.Event) -> None:
+        """A watch that crashes records no peaks, and that must not pass for low ones."""
+        with self.life("watch"):
+            watch.work(stop)
 
     def expect(self, rule: str, holds: object, what: str, **times: float) -> None:
         """Records a finding that needs no model: it breaks the rule unless it holds."""

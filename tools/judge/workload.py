@@ -27,6 +27,8 @@ class Workload:
     allows = Need.ROLLBACKS | Need.OUTAGES
     is_surveyed_from_the_store = False
     """Whether every node stops, and the masters lose their disks, before its survey."""
+    is_attacked_to_the_end = False
+    """Whether hostile users go on while its clients finish, and during its survey."""
 
     def __init__(self, site: Site) -> None:
         self.site, self.options, self.folder = site, site.options, site.folder / self.name
@@ -94,6 +96,7 @@ def working(site: Site, workloads: Sequence[Workload]) -> Iterator[None]:
             stack.enter_context(workload.working())
         if site.options.hostile:
             attackers = Attackers(site.cluster.address, site.cluster.credentials_of, wrap=site.as_a_client)
-            stack.callback(lambda: site.record.note("attacks", outcomes=attackers.stop()))
+            until = site.stack if all(it.is_attacked_to_the_end for it in workloads) else stack
+            until.callback(lambda: site.record.note("attacks", outcomes=attackers.stop()))
         with site.life("faults"):
             yield

@@ -29,6 +29,7 @@ class Accounts(Workload):
 
     name, rules, allows = "accounts", Checker, Workload.allows | Need.FLIPPED_BITS
     defaults: ClassVar = dict(faults="storms", seconds=60, machines=5, shard_grace=20, clients=3, links=True)
+    is_attacked_to_the_end = True
 
     def __init__(self, site: Site) -> None:
         super().__init__(site)
