@@ -93,3 +93,16 @@ One cluster, with what was kept, took 12.5 to 12.8 ms a step in 290 to 302 core-
 | All under `SCHED_BATCH`, which [does harm beside other work](waking-tasks-together.md) | 12.2 | 287 |
 
 The same 400 towers on 25 machines took 202 core-ms against 294, and on 13 machines 173, on 8 busy cores of a Zen 4. But the main job is defined to use all its tasks.
+
+## The whole job afterwards
+
+Runs of 45 s with one save, in turns on a quiet Zen 3 of 32 cores:
+
+| Steps a minute | | | |
+|---|---|---|---|
+| `c0dd8f8d` | 4,122 | 4,075 | 4,402 |
+| `1ba85748` | 3,033 | 3,160 | 3,229 |
+| Hand-wired | 3,949 | 3,907 | 4,420 |
+
+That is 1.34 times `1ba85748`, where it had been 1.28, and 1.03 times the hand-wired code, where it had been 0.97. So the whole job gained about 5%, which is half of what the short blocks had promised.
+In its second 5 s, `heavy` made 144, 141 and 152 steps against 111, 112 and 122.

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
@@ -59,6 +60,18 @@ def test_it_equals_the_serial_run(session, name, table):
             ]
         rows = np.arange(len(table) - 1, 0, -211)
         assert session.read(table, rows).tobytes() == serial.read(table, rows).tobytes()
+
+
+@known_issue("reduced_table_with_a_decay_runs_out_of_memory")
+def test_a_table_is_reduced_and_decayed_in_one_step(session):
+    table = table_of(3)
+    try:
+        step = session.compile(table.max(0), table.assign(-0.5 * table))
+        for submitted in [step.submit() for _ in range(3)]:
+            submitted.result()
+    except sw.Error as error:
+        expect_fixed("memory" not in str(error), str(error))
+        raise
 
 
 def test_a_decay_that_fails_changes_nothing_and_a_save_keeps_what_came_before_it(session):
