@@ -63,15 +63,15 @@ def test_it_equals_the_serial_run(session, name, table):
 
 
 @known_issue("reduced_table_with_a_decay_runs_out_of_memory")
-def test_a_table_is_reduced_and_decayed_in_one_step(session):
-    table = table_of(3)
-    try:
-        step = session.compile(table.max(0), table.assign(-0.5 * table))
-        for submitted in [step.submit() for _ in range(3)]:
-            submitted.result()
-    except sw.Error as error:
-        expect_fixed("memory" not in str(error), str(error))
-        raise
+def test_a_table_is_reduced_and_decayed_in_one_step():
+    table = sw.Graph().variable("table", (3 * 280 * 1024, 256), init=1.0, shards=3)
+    with sw.local(3, 1, machines=4, parameter_memory="512MiB") as cluster, cluster.session() as session:
+        try:
+            session.compile(table.max(0), table.assign(table * -0.5)).run()
+        except sw.PlacementError as error:
+            expect_fixed("task_memory" not in str(error), str(error))
+            raise
+        assert (session.read(table, [0]) == -0.5).all()
 
 
 def test_a_decay_that_fails_changes_nothing_and_a_save_keeps_what_came_before_it(session):
