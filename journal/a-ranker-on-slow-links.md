@@ -54,4 +54,4 @@ Rows that travel singly stay float32, since their sums would have to round at ea
 - **A save of 11 GB shares the full links.** In both runs with saves, a link was then taken to be cut, which cost an epoch and a pause of 9 or 15 s.
 - **Machines were marked as slow for lags of 20 to 50 ms,** in steps of 2,500. The float32 run ended on 25 of its 50 compute machines.
 - **In bfloat16 all links carried 0.58 of the bytes, but the busiest carried more.** Every small table that `explain()` listed was on 3 of the 10 parameter machines, and in the next run on 4.
-  New shards avoid slow machines, and we infer that the marks of the run before still stood. Shards now ignore a lag that is shorter than their own transfers. That has not been run there.
+  New shards avoid slow machines, and we infer that the marks of the run before still stood. `5fb758bf` had shards ignore a lag that is shorter than their own transfers. It was taken back, because `Room::avoid_beyond` also wiped the marks of `shun_holders`.

@@ -41,12 +41,7 @@ impl<'a> Room<'a> {
 
     /// Makes the tasks of slow machines, and those that are too small, a last resort.
     pub fn avoid(&mut self, costs: &Costs) {
-        self.avoid_beyond(costs, 0.0);
-    }
-
-    /// The same, but a machine that lags by no more than so many seconds is not slow.
-    pub fn avoid_beyond(&mut self, costs: &Costs, lag: f64) {
-        let is_avoided = |id: TaskId| costs.lag(id.machine) > lag || costs.cramped.contains(&id);
+        let is_avoided = |id: TaskId| costs.lag(id.machine) > 0.0 || costs.cramped.contains(&id);
         self.is_last_resort = self.cluster.tasks.iter().map(|task| is_avoided(task.id)).collect();
         self.unsteadiness =
             self.cluster.tasks.iter().map(|task| costs.unsteadiness(task.id.machine)).collect();
