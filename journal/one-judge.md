@@ -9,7 +9,7 @@ So each workload met only the faults that it was born with, and a rule that one 
 | One list of faults, drawn by one schedule | Short | It changes every test's timing and what its seed means, and a judge that allows no rollback needs its own pace |
 | **One record, site, driver and set of shared rules. Models and schedules stay, and meet only through the record** | Any workload runs under any schedule, or beside another. Timing, seeds and limits stay | It is no shorter: the models and the scripted scenarios were most of the code |
 
-A schedule now records *faults*, each with the numbers of copies that may lose steps to it, and inside those *harms*, times when the store was *away*, and *erasures*. No workload's rule needs a fault's name, except for `nothing` and `flip_bits`.
+A schedule now records *faults*, each with the numbers of copies that may lose steps to it, and inside those *harms*, times when the store was *away*, and *erasures*. No workload's rule needs a fault's name, except for `nothing`, `flip_bits` and `drain_holders`.
 A kind of fault declares its needs, and a run leaves out and names those that are not met. Only three sorts need a workload's consent: faults that erase or damage what was saved, a second cluster, and for `lossless` whatever two copies need not survive.
 
 With the harness it had 12,056 lines, and has about 12,000 before the new workload and scenarios. The estimate of a third fewer was wrong. It assumed that the checkers repeated each other, and they share little but the bound and the causes.
@@ -61,7 +61,7 @@ Stricter:
 
 Other changes, which a second reader should weigh:
 
-- Bulk and chains accept `CheckpointError`, and bulk a failed export, during a fault that takes the store away. Their old schedules have none.
+- Bulk and chains accept `CheckpointError`, and bulk a failed export, during a fault that takes the store away. Bulk and `delayed` accept `PlacementError` for the move of one of two copies while two holders are drained. Their usual schedules have neither fault.
 - When lossless meets a passing error while it waits for its copies, it goes on waiting, where it struck again. `copy_by_hand` waits until every client has worked, and not only one keeper.
 - Every agent has a read root and a ready file. Bulk's workspaces are `bulk-one` and `bulk-two`, so that it can run beside chains.
 

@@ -8,6 +8,7 @@ DOCTORINGS = [
     ("errors_have_causes", "step", {"is_bad": True}),
     ("errors_have_causes", "save", {"outcome": "StepsLost", "copies": 2, "losses": [{"reason": "a shard"}]}),
     ("errors_have_causes", "save", {"outcome": "Unavailable", "start": 0, "end": 1}),
+    ("errors_have_causes", "move", {"outcome": "PlacementError", "copies": 2}),
     ("loops_outlast_faults", "fit", {"outcome": "Unavailable"}),
     ("each_batch_once", "batch", {"index": -1}),
     ("complete", "weights", {"outcome": "Unavailable"}),

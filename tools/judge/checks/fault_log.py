@@ -51,6 +51,11 @@ class FaultLog:
         """Whether the call ran during a fault that had one of these parts."""
         return any(overlap(fault, part) for fault in self.during(call) for part in parts)
 
+    def has_nowhere_to_go(self, call: dict) -> bool:
+        """Whether it moves one of two copies while `drain_holders` may have left no third machine."""
+        kinds = [fault["kind"] for fault in self.during(call)]
+        return call["op"] == "move" and call["copies"] == 2 and "drain_holders" in kinds
+
     def starved_seconds(self, call: dict) -> float:
         end = call.get("end", math.inf)
         return sum(max(0, min(it["end"], end) - max(it["start"], call["start"])) for it in self.of("starved"))

@@ -41,6 +41,8 @@ class Checker(Rules):
             workspace.values()
 
     def has_cause(self, call: dict) -> bool:
+        if call["outcome"] == "PlacementError":
+            return self.faults.has_nowhere_to_go(call)
         if call["outcome"] in FOR_THE_STORE:
             return self.faults.meets(call, self.faults.away)
         return call["outcome"] in FOR_A_FAULT and bool(self.faults.during(call))

@@ -34,6 +34,8 @@ class Checker(Rules):
         if outcome == "StepsLost":
             is_asked_for = all(it["reason"].endswith("was restored") for it in call["losses"])
             return is_asked_for or call["op"] == "move" or faults.may_lose(call, call["copies"])
+        if outcome == "PlacementError":
+            return faults.has_nowhere_to_go(call)
         if outcome == "CheckpointError":
             return faults.meets(call, faults.away)
         return outcome in FOR_A_FAULT and any(it["kind"] != "nothing" for it in faults.during(call))
