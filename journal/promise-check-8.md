@@ -4,6 +4,47 @@ Someone who wrote none of the engine repeated [the seventh check](promise-check-
 Every node was a process of its own, on 20 cores of a box whose load was often over 150. "Held" speaks only for the cases that were recorded.
 The same person had just rebuilt [the judge](one-judge.md).
 
+No step, read or export gave a wrong value, and no acknowledged save was lost. One loop went on in silence without a confirmed write, which is an older bug, and is open.
+
+## What broke
+
+| Row | What happened | Seen | Now |
+|--:|---|---|---|
+| 6 | `sw.fit` returned without another session's write, after the log was lost and a backup from before the write was put back | Nights, seed 83, and then a program of 20 lines | [Open](bugs/fit_misses_a_write_that_a_backup_erased.md) |
+| 88, 156 | A step that reduces and decays a table of over half of each task compiles, and then always fails for memory. Without the reduction the scenario held | `whole_tables`, twice | [Open](bugs/reduced_table_with_a_decay_runs_out_of_memory.md). The scenario is unchanged, and fails |
+| 8, 10 | 24 calls ended after 30.0 to 35.5 s. The client's own process was kept from running for 3.5 to 9.4 s of each, and without that only one passes 30 s, by 0.2 | Turnover, seed 83 | Not run again |
+| 11 | One client of eight had not trained 120 s after a backup went back. The backup had undone its table's growth, and its 40 refused attempts before it gives a month up took that long | Nights, seed 83 | The refusals were true. Not run again |
+| None | A step got "the server does not answer" from S3, in a call that began 27 s after the last fault had healed. The starved server, or the gate in the judge's process, is the likely cause, but that is not shown | Clerks, seed 83 | Not run again |
+| 62 | A loop raised `ResultExpired` when answers were lost and then steps | The recorder, seed 508004 | The documents allow it, as in the sixth check |
+
+The runs with seed 83 were made eight at once, which was too many: the load reached 357 while the host took half of the box's time.
+
+## What ran
+
+| Commit | Check | Result |
+|---|---|---|
+| `01b01c79` | The recorder of rows 1 to 86, seed 508002: 129,337 steps, 21 episodes, 33 forced rollbacks | It broke 51, 54 and 62 once it had swapped a backup in by hand, which is now refused. It was then adapted as in the sixth check |
+| | Turnover, nights, lossless, mixed and clerks with tickets, with seed 81: 112 faults. Eight pairings of a workload with other faults than its own: 91 faults | Held |
+| | The scenarios of rows 140 to 147, `meaning` (104, 108, 110) and `joining_machines` (121) | Held |
+| `c1a54ed0` | `delayed` under `storms` and `runbook`: 35,884 steps, 53 faults and 105 forks | Every bit held. Two moves were truly refused while drains left them nowhere to go, which the rule now allows |
+| | `narrow_transfers`, `stolen_time`, `loops` (114, 160) and `backups_and_deltas` (98, 116, 119) | Held |
+| | A bucket that `1ba85748` wrote, through 14 saves, a drop and faults (144). `scripts/rehearse-upgrade` from that build (125) | Held |
+| `71c65bb3` | The recorder, seeds 508004 and 508006: 67,199 steps, all 28 kinds of episode on a folder, 29 forced rollbacks | Row 62, above |
+| | Bulk with `delayed`, mixed (`bulky`) and nights, with seed 82: 55 faults | Held |
+| | `linked_forks` (95), `second_cluster`, `zones`, `upgrade` and `replaced_masters` (85), `wrong_clocks` (86), `long_steps` (42), `imported_models` (71) | Held |
+| `c0dd8f8d` | The recorder, seed 508008: 6,951 steps and 7 episodes | Held |
+| | `delayed` twice, bulk, accounts (`striped`), lossless and mixed with two copies: 77 faults | Held |
+| | Nights (6 faults), turnover (4) and clerks with tickets (4) | As above |
+| | `linked_forks`, `narrow_transfers`, `stolen_time`, `joining_machines`, `reads_beside_a_lost_shard` and `expiring_files` (101) | Held |
+
+Three first drafts failed by the checker's own mistakes, and were mended: a workspace with no owner, nodes that were started from a thread that ended, and `transfer_dtype=None`.
+
+## What it does not show
+
+- Rows 61, 126 and 161 were not exercised, nor the shared budget of row 143, nor a killed `apply` in row 98. The recorder never used its own bucket, and the simulator was not run.
+- `stolen_time` feeds agents a made-up `/proc/stat`, and compares bits. It does not show that any replica moved.
+- The last commit had only a few minutes of runs, and few steps in them.
+
 ## The new rows
 
 A name in the third column is a rule of the workload `delayed`, or else a scenario. The reference of `delayed` is 50 lines of NumPy, written from `docs/delay.md` and the docstrings without reading the delay's code.
