@@ -67,8 +67,8 @@ impl Random {
     }
 }
 
-/// Returns the first byte of each input that decoded.
-fn fuzz<T: Serialize + DeserializeOwned>(inspect: impl Fn(T)) -> Vec<u8> {
+/// Returns the first byte of each input that decoded. Until one has, inputs are a random byte and then `start`, mutated.
+fn fuzz<T: Serialize + DeserializeOwned>(start: &[u8], inspect: impl Fn(T)) -> Vec<u8> {
     let rounds = std::env::var("STEPWISE_FUZZ_ROUNDS").map_or(200_000, |text| text.parse().unwrap());
     let mut random = Random(1);
     // By first byte and then by length, so that each variant gets its turn and deeper messages are kept.
@@ -77,7 +77,7 @@ fn fuzz<T: Serialize + DeserializeOwned>(inspect: impl Fn(T)) -> Vec<u8> {
         let first = random.below(32) as u8;
         let mut bytes = match corpus.get(&first) {
             Some(kept) => kept.values().nth(random.below(kept.len())).unwrap().clone(),
-            None => vec![first],
+            None => [&[first], start].concat(),
         };
         (0..=random.below(2)).for_each(|_| random.mutate(&mut bytes));
         LARGEST.set(0);
@@ -95,7 +95,7 @@ fn fuzz<T: Serialize + DeserializeOwned>(inspect: impl Fn(T)) -> Vec<u8> {
 
 /// Also checks that the fuzzer got through every variant.
 fn fuzz_enum<T: Serialize + DeserializeOwned>(inspect: impl Fn(T)) {
-    let reached = fuzz(inspect);
+    let reached = fuzz(&[], inspect);
     let exists =
         |tag: &u8| !matches!(postcard::from_bytes::<T>(&[*tag]), Err(postcard::Error::SerdeDeCustom));
     let missed: Vec<u8> = (0..128).filter(exists).filter(|tag| !reached.contains(tag)).collect();
@@ -137,6 +137,8 @@ fn the_parts_of_graphs_and_plans() {
 
 #[test]
 fn the_masters_log() {
-    assert!(!fuzz::<Record>(drop).is_empty());
-    assert!(!fuzz::<Ledger>(drop).is_empty());
+    assert!(!fuzz::<Record>(&[], drop).is_empty());
+    // A ledger has too many fields to decode by chance.
+    let empty = postcard::to_stdvec(&Ledger::default()).unwrap();
+    assert!(!fuzz::<Ledger>(&empty[1..], drop).is_empty());
 }
