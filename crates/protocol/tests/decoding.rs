@@ -132,7 +132,7 @@ fn reports() {
 fn the_parts_of_graphs_and_plans() {
     fuzz_enum::<stepwise_graph::Op>(drop);
     fuzz_enum::<stepwise_program::Action>(drop);
-    assert!(!fuzz::<stepwise_tensor::Tensor>(drop).is_empty());
+    assert!(!fuzz::<stepwise_tensor::Tensor>(&[], drop).is_empty());
 }
 
 #[test]
