@@ -331,11 +331,6 @@ fn the_promises_hold_when_tensors_go_around_the_leader() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: read_behind_failing_steps_ends_late")]
 fn a_save_behind_failing_steps_ends_in_time() {
-    if let Err(failure) = std::panic::catch_unwind(|| kept_promises(Relapses.cases([773_002_982]))) {
-        let said = failure.downcast_ref::<String>().unwrap();
-        assert!(said.contains("bounded") && said.contains("'s Pin at"), "{said}");
-        panic!("known issue: read_behind_failing_steps_ends_late");
-    }
+    kept_promises(Relapses.cases([773_002_982]));
 }
