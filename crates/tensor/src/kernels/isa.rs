@@ -68,28 +68,36 @@ pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {
     match Isa::current() {
         // SAFETY: `current` names only sets that the processor has.
         #[cfg(target_arch = "x86_64")]
-        Isa::Avx512 => unsafe { with_avx512(work) },
+        Isa::Avx512 => unsafe { avx512::run(work) },
         // SAFETY: as above.
         #[cfg(target_arch = "x86_64")]
-        Isa::Avx2 => unsafe { with_avx2(work) },
-        _ => portably(work),
+        Isa::Avx2 => unsafe { avx2::run(work) },
+        _ => portable::run(work),
     }
 }
 
-/// Kept out of line so that code which seldom runs does not sit among code which does.
-#[inline(never)]
-fn portably<R>(work: impl FnOnce() -> R) -> R {
-    work()
+// The compiler gives a module one thread, and each `run` has hundreds of copies. So each has a module of its own.
+
+mod portable {
+    /// Kept out of line so that code which seldom runs does not sit among code which does.
+    #[inline(never)]
+    pub fn run<R>(work: impl FnOnce() -> R) -> R {
+        work()
+    }
 }
 
 #[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx2,fma,bmi1,bmi2,lzcnt")]
-fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
-    work()
+mod avx2 {
+    #[target_feature(enable = "avx2,fma,bmi1,bmi2,lzcnt")]
+    pub fn run<R>(work: impl FnOnce() -> R) -> R {
+        work()
+    }
 }
 
 #[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2,lzcnt")]
-fn with_avx512<R>(work: impl FnOnce() -> R) -> R {
-    work()
+mod avx512 {
+    #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,bmi1,bmi2,lzcnt")]
+    pub fn run<R>(work: impl FnOnce() -> R) -> R {
+        work()
+    }
 }
