@@ -4,6 +4,6 @@
 
 **Cause.** Since `fb29d3d3` the batches of a loop that has raised count as a change, because it may never be resumed. The leader's reply no longer tells such a loop from one that has ended.
 
-**Still open.** A finished loop should leave that loss for the later loop of its own run to accept.
+**Fix.** The reply lists the loops that have raised. A finished loop that a program passes over accepts the loss of batches that an earlier program of its run left, as it does if that one was killed.
 
-**Test.** `test_a_program_that_is_run_again_keeps_the_points_of_its_finished_loops[True]` in `tests/client/test_fit_curves.py`, which is expected to fail.
+**Test.** `test_a_program_that_is_run_again_keeps_the_points_of_its_finished_loops[True]` in `tests/client/test_fit_curves.py`.

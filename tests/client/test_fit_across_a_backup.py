@@ -1,20 +1,26 @@
-"""A loop must end with another session's write, or raise, even if a backup has erased all record of it."""
+"""A loop must not go on without another session's write, even if a backup has erased all record of it."""
 
 from concurrent.futures import ThreadPoolExecutor
 
-from known_issues import expect_fixed, known_issue
+import pytest
 
 import stepwise as sw
 from harness import folders, inject
 from harness.cluster import running
 
 
-@known_issue("fit_misses_a_write_that_a_backup_erased")
+def lose_the_log(cluster, meanwhile=lambda: None):
+    heal = inject.swap_disks(dict.fromkeys(cluster.masters))
+    meanwhile()
+    heal()
+
+
+@pytest.mark.filterwarnings("ignore:a rollback also undid")
 def test_it_raises_for_a_write_that_went_with_the_store_and_the_log(tmp_path):
     with running(tmp_path / "cluster", [(1, 0), (0, 1)]) as cluster, cluster.session("w", "night") as session:
         step = session.compile(updates=sw.Graph().variable("v", (2,), "int64").scatter_add([0], 1))
         sw.fit(step, 5, progress=False)
-        backup = tmp_path / "backup"
+        backup, struck = tmp_path / "backup", []
 
         def write() -> None:
             with cluster.session("w") as other:
@@ -25,12 +31,16 @@ def test_it_raises_for_a_write_that_went_with_the_store_and_the_log(tmp_path):
                 folders.copy(cluster.store, backup)
                 with ThreadPoolExecutor(1) as thread:
                     thread.submit(write).result()
-                heal = inject.swap_disks(dict.fromkeys(cluster.masters))
-                inject.put_back(cluster.store, backup)
-                heal()
+                lose_the_log(cluster, lambda: inject.put_back(cluster.store, backup))
+            if index == 10 and not struck:
+                struck.append(index)
+                session.save()
+                lose_the_log(cluster)
 
-        try:
-            sw.fit(step, 20, 1, 600.0, on_result=on_result, progress=False)
-        except sw.StepsLost:
-            return
-        expect_fixed(session.read("v")[1] == 1000, "the loop returned without the write")
+        with pytest.raises(sw.StepsLost, match="may have changed its variables") as lost:
+            sw.fit(step, 20, 1, 600.0, name="second", on_result=on_result, progress=False)
+
+        # The doubt ends with that loss, so the loop rides through the next.
+        session.acknowledge(lost.value)
+        report = sw.fit(step, 20, 1, 600.0, name="second", on_result=on_result, progress=False)
+        assert report.losses and session.read("v").tolist() == [25, 0]

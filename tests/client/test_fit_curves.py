@@ -5,7 +5,6 @@ import subprocess
 import sys
 
 import pytest
-from known_issues import expect_fixed, known_issue
 from tensorboard.backend.event_processing import event_accumulator, plugin_event_accumulator
 from test_fit_recovery import Crash, crash, once
 
@@ -56,19 +55,12 @@ def test_a_rollback_replaces_only_its_own_loops_points(session, tmp_path):
 
 
 @pytest.mark.filterwarnings("ignore:a rollback also undid")
-@pytest.mark.parametrize(
-    "rolls_back",
-    [False, pytest.param(True, marks=known_issue("rerun_program_raises_for_its_own_later_loop"))],
-)
+@pytest.mark.parametrize("rolls_back", [False, True])
 def test_a_program_that_is_run_again_keeps_the_points_of_its_finished_loops(cluster, tmp_path, rolls_back):
     workspace = f"again-{rolls_back}"
     for on_result in (once(3, crash), None, None):
         with contextlib.suppress(Crash), cluster.session(workspace, run="night") as session:
-            try:
-                sw.fit(counting(session), 5, logdir=tmp_path)
-            except sw.StepsLost as error:
-                expect_fixed("night/fit1/0" not in str(error), str(error))
-                raise
+            sw.fit(counting(session), 5, logdir=tmp_path)
             sw.fit(counting(session), 8, 1, logdir=tmp_path, on_result=on_result)
         if on_result and rolls_back:
             with cluster.session(workspace) as operator:

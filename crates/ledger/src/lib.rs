@@ -348,6 +348,9 @@ impl Ledger {
             Change::Store(store) => self.store = Some(*store),
             Change::Life(edit) => {
                 self.lives.edit(edit);
+                if let LifeEdit::Begun(_) = edit {
+                    self.workspaces.values_mut().for_each(|state| state.note_backup_beside_loops());
+                }
                 if let LifeEdit::WentBack(_) = edit {
                     let unassessed = Edit::Saving(SavingEdit::Repair(Repair::Unassessed));
                     self.workspaces.values_mut().for_each(|state| state.edit(&unassessed));

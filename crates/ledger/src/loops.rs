@@ -4,6 +4,8 @@
 //! keys, but not once the log is lost. So a manifest says whether such a write has followed its checkpoint. Only the writer
 //! waits for that manifest, and only once for each save.
 //!
+//! A backup lacks the manifests that followed it, so one that is put back is taken to have erased such a write.
+//!
 //! A loop leaves the list without a trace only when nobody can go on with it. Otherwise it is *forgotten*, and raises
 //! for any loss that is not exact.
 
@@ -16,7 +18,7 @@ use stepwise_protocol::client::{LoopState, SessionId};
 use super::change::Commit;
 use super::history::{Request, RunId};
 use super::manifest::Serial;
-use super::workspace::WorkspaceState;
+use super::workspace::{Metadata, WorkspaceState};
 
 /// The most unended loops that a workspace keeps track of. The oldest is forgotten beyond that.
 const MOST_LOOPS: usize = 64;
@@ -77,6 +79,13 @@ pub struct OwedManifest {
     after: Serial,
     /// Those that have made that write, or one since.
     writers: BTreeSet<RunId>,
+}
+
+impl Metadata {
+    /// Notes that this was read from a backup, so that any write may have followed it.
+    pub fn note_read_from_backup(&mut self) {
+        self.loops.last_outside_write = self.head.next();
+    }
 }
 
 impl WorkspaceState {
@@ -150,6 +159,11 @@ impl WorkspaceState {
         {
             self.note_outside_write(self.metadata.head, Some(commit.request.run));
         }
+    }
+
+    /// Follows a backup's return. The store can then no longer show that this log is old, and lacks a write.
+    pub(super) fn note_backup_beside_loops(&mut self) {
+        self.note_outside_write(self.metadata.head.next(), None);
     }
 
     /// Follows a save.

@@ -5,7 +5,8 @@ of a loop that has neither ended nor raised, which runs it again. Or it may have
 loop's variables.
 
 A loss that is not exact may list nothing. But the leader knows that a loop is under way, and so has had the
-store record any write beside it: see `ledger::loops`. If it has forgotten the loop, any such loss counts.
+store record any write beside it: see `ledger::loops`. If it has forgotten the loop, or a backup has
+erased that record, any such loss counts.
 """
 
 from __future__ import annotations
@@ -26,6 +27,8 @@ class Others:
         self._labels = {label for name in loop.variables for label in evaluations.labels_of(name)}
         self._unended = [loop.prefix]
         self._is_forgotten = False
+        self._left_by_earlier_program: list[str] | None = None
+        """The run's loops that had raised before this program, which is being run again, came to this one."""
         self._last_change: str | None = None
         """The key of the last change in the history that the loop went on from."""
 
@@ -34,6 +37,10 @@ class Others:
         self._session._set_loop(self._loop.prefix, "Running")
         known = self._session._known_loops()
         self._unended = [self._loop.prefix, *known.unended]
+        if self._left_by_earlier_program is None:
+            called, run = self._session._notes.loops, f"{self._session.run}/"
+            left = [it for it in known.interrupted if it.startswith(run) and it not in called]
+            self._left_by_earlier_program = [] if self._loop.prefix in called else left
         self._is_forgotten = self._loop.prefix.startswith(tuple(known.forgotten))
 
     def go_on_from(self, history: list[Commit]) -> None:
@@ -44,14 +51,17 @@ class Others:
         standing = {key for _, key in history}
         if self._last_change is not None and self._last_change not in standing:
             return f"undid the step {self._last_change!r}"
+        # The program passes over a loop that has ended, and comes to these again.
+        later = (self._left_by_earlier_program or []) if had_ended else []
         for loss in losses:
             # The loop would accept the loss for its whole run, whose other sessions might never hear of it.
             own = set(loss.keys_to_redo)
             for key in loss.keys:
-                if key not in standing and self._is_change(key, key in own):
+                is_left = key in own and any(is_own(key, it) for it in later)
+                if key not in standing and not is_left and self._is_change(key, key in own):
                     return f"undid the step {key!r}"
         if any(loss.hides_write for loss in losses):
-            return "undid a write that may have changed its variables"
+            return "may have undone a write, which may have changed its variables"
         if self._is_forgotten and not had_ended and not all(loss.exact for loss in losses):
             return "may have undone a write of which the masters kept no record"
         return None

@@ -74,6 +74,8 @@ class KnownLoops(NamedTuple):
     unended: list[str]
     forgotten: list[str]
     """Beside these, the leader may not have recorded other sessions' writes."""
+    interrupted: Sequence[str] = ()
+    """These have raised, and may never be resumed."""
 
 
 LoopState = str | dict[str, int]

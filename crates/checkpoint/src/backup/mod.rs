@@ -277,7 +277,8 @@ impl Backup {
         let metadata = manifests::decode(&target, bytes).await?.and_then(|(decoded, _)| decoded.whole());
         let metadata =
             metadata.map_err(|reason| StoreError::damaged(target.place(&name.path()), reason.to_string()))?;
-        let metadata = Metadata { serial: name.serial, ..metadata };
+        let mut metadata = Metadata { serial: name.serial, ..metadata };
+        metadata.note_read_from_backup();
         let bytes = format::encode_manifest(&metadata, metadata.committed);
         target.replace(&name.path(), bytes, None).await.map(|()| findings)
     }

@@ -127,9 +127,12 @@ impl Recovery {
             ) => {
                 let name = rest.pop().expect("one is being read");
                 match take_in(cx, &name, file, &mut self.range_tombstone) {
-                    Ok(Some(decoded)) => {
-                        let backup = self.backups.remove(&name.stem).filter(|backup| *backup != name);
-                        self.histories.begin(cx, decoded, backup)
+                    Ok(Some(mut decoded)) => {
+                        let backup = self.backups.remove(&name.stem);
+                        if backup.is_some() {
+                            decoded.metadata.note_read_from_backup();
+                        }
+                        self.histories.begin(cx, decoded, backup.filter(|backup| *backup != name))
                     }
                     Ok(None) => {}
                     // An older manifest could bring back less than the store holds, and so is not tried.

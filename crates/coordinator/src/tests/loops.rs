@@ -23,6 +23,10 @@ fn looping() -> (World, Client, Client) {
 
 fn lost_log_hides_write(world: &mut World) -> bool {
     lose_log_and_agents(world);
+    loss_hides_write(world)
+}
+
+fn loss_hides_write(world: &mut World) -> bool {
     let mut client = world.client("run");
     let Err(Error::StepsLost(losses)) = world.run(&mut client, "probe") else { panic!("no loss was told") };
     let last = losses.last().unwrap();
@@ -134,7 +138,9 @@ fn only_the_writer_waits_for_the_store_under_this_leader_and_the_next() {
 /// How many loops are unended, and how many are forgotten.
 fn known(world: &mut World) -> (usize, usize) {
     let mut client = world.client("onlooker");
-    let Ok(Reply::Loops { unended, forgotten }) = world.call(&mut client, Request::Loops) else { panic!() };
+    let Ok(Reply::Loops { unended, forgotten, .. }) = world.call(&mut client, Request::Loops) else {
+        panic!()
+    };
     (unended.len(), forgotten.len())
 }
 
@@ -169,4 +175,25 @@ fn an_abandoned_loop_is_forgotten_and_goes_with_its_run() {
     assert_eq!(known(&mut world), (0, 1));
     world.call(&mut client, Request::EndRun).unwrap();
     assert_eq!(known(&mut world), (0, 0));
+}
+
+#[test]
+fn a_backup_hides_a_write_from_a_log_that_is_lost_or_as_old() {
+    for is_lost in [true, false] {
+        let (mut world, _, mut writer) = looping();
+        let (backup, old) = (world.store.clone(), world.ledger.clone());
+        world.run(&mut writer, "bonus").unwrap();
+        world.put_back(backup);
+        if is_lost {
+            lose_log_and_agents(&mut world);
+        } else {
+            (0..3).for_each(|machine| world.reboot(machine));
+            world.resume(old);
+            // The leader hands over for the new life, and a client here does not follow it.
+            world.pass(seconds(8));
+        }
+        assert!(loss_hides_write(&mut world), "{is_lost}");
+        world.pass(seconds(10));
+        assert!(!lost_log_hides_write(&mut world), "it is lost once");
+    }
 }

@@ -108,10 +108,12 @@ impl Workspace {
             Request::Loops => {
                 access?;
                 let loops = &cx.metadata(self.id).loops;
-                let going_on = loops.unended.iter().filter(|it| !it.is_interrupted());
-                let unended = going_on.map(|it| it.prefix.clone()).collect();
+                let [unended, interrupted] = [false, true].map(|has_raised| {
+                    let these = loops.unended.iter().filter(|it| it.is_interrupted() == has_raised);
+                    these.map(|it| it.prefix.clone()).collect()
+                });
                 let forgotten = loops.forgotten.iter().cloned().collect();
-                cx.out.reply(caller, Ok(Reply::Loops { unended, forgotten }));
+                cx.out.reply(caller, Ok(Reply::Loops { unended, forgotten, interrupted }));
             }
             Request::LastLoop => {
                 access?;

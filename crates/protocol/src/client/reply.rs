@@ -86,6 +86,9 @@ pub enum Reply {
         unended: Vec<String>,
         /// For a loop whose prefix begins with one of these, [`Loss::hides_write`] may be false though a write was lost.
         forgotten: Vec<String>,
+        /// Those that have raised, and may never be resumed.
+        #[serde(default)]
+        interrupted: Vec<String>,
     },
     /// A parcel to fill or to collect for this call. It is [`NEWS`](super::NEWS), and comes before the call's answer.
     Parcel(CallId, Parcel),
