@@ -7,35 +7,39 @@ import itertools
 import operator
 import os
 import secrets
-from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from abc import abstractmethod
+from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from typing import Any, NoReturn, TypeVar
 
 import numpy as np
 
-from stepwise import _core
 from stepwise._graph import hashed_tables
 from stepwise._graph.origin import graph_error
 from stepwise._graph.variable import Variable
 from stepwise._session import claims, export, growth, pending, running, write
+from stepwise._session.arguments import (
+    NoSuchVariable,
+    checked_name,
+    checked_rows,
+    declared,
+    find,
+    id_of,
+    name_of,
+)
+from stepwise._session.backend import Backend
 from stepwise._session.budgets import staged
-from stepwise._session.built import BuiltStep
 from stepwise._session.notes import Notes
 from stepwise._session.records import (
-    BegunLoop,
     Checkpoint,
     Commit,
     DamagedPart,
-    Explanation,
-    KnownLoops,
-    LoopState,
     Result,
     SavedVariable,
     VariableInfo,
 )
-from stepwise._session.snapshot import ALL_ROWS, Rows, Scope, Snapshot, span_of
-from stepwise._session.step import Committed, CompiledStep, after_creating, failed
+from stepwise._session.snapshot import ALL_ROWS, Rows, Snapshot, span_of
+from stepwise._session.step import CompiledStep, after_creating
 from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
 from stepwise.keyed import KeyedEmbedding
@@ -43,12 +47,7 @@ from stepwise.keyed import KeyedEmbedding
 EXCHANGES = ("direct", "striped", "flat", "nested")
 PLACERS = ("cost", "wide", "greedy", "round_robin", *EXCHANGES)
 
-T = TypeVar("T")
 S = TypeVar("S", bound="Session")
-
-
-class NoSuchVariable(InvalidRequest):
-    """The workspace has no variable of that name."""
 
 
 class _RunName(str):
@@ -58,7 +57,7 @@ class _RunName(str):
         raise TypeError("session.run is a name. To run a step: session.compile(fetch, updates).run(feeds)")
 
 
-class Session(ABC):
+class Session(Backend):
     """One client's ordered calls on one workspace. Any thread may use it.
 
     Make one with `sw.connect`, `cluster.session` or `sw.serial`.
@@ -123,7 +122,7 @@ class Session(ABC):
         except NoSuchVariable:
             if isinstance(variable, str):
                 raise
-        _rows(_declared(variable), rows)
+        checked_rows(declared(variable), rows)
         self._create(variable)
         with after_creating(name):
             return self._read(variable, rows)
@@ -136,10 +135,10 @@ class Session(ABC):
             if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
                 found = f"the workspace has it as {info.dtype}{list(info.shape)}"
                 raise graph_error(f"read of '{name}'", found)
-            return _rows(info, rows)
+            return checked_rows(info, rows)
 
         def read(snapshot: Snapshot) -> np.ndarray | None:
-            info = self._last_read[name] = _find(snapshot.variables, name)
+            info = self._last_read[name] = find(snapshot.variables, name)
             return snapshot.read(info, meant(info)) if seen is None or seen.shape == info.shape else None
 
         if (seen := self._last_read.get(name)) is not None:
@@ -176,20 +175,20 @@ class Session(ABC):
             if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
                 found = f"the workspace has it as {info.dtype}{list(info.shape)}"
                 raise graph_error(f"write to '{name}'", found)
-            return write.assignment(info, values, _rows(info, rows, "write to"))
+            return write.assignment(info, values, checked_rows(info, rows, "write to"))
 
         with contextlib.ExitStack() as stack:
             try:
-                info = _find(self.variables(), name)
+                info = find(self.variables(), name)
             except NoSuchVariable:
                 if isinstance(variable, str):
                     raise
-                assignment(_declared(variable)).check_values()
+                assignment(declared(variable)).check_values()
                 # A snapshot is refused for a loss, as the write's step would be, but a compile is not.
                 self._with_snapshot(lambda _: None, {})
                 self._create(variable)
                 stack.enter_context(after_creating(name))
-                info = _find(self.variables(), name)
+                info = find(self.variables(), name)
             result = self._write(info, assignment(info), progress)
         self._notes.writes[name] = result.step
         return result
@@ -227,22 +226,19 @@ class Session(ABC):
         self._await_save(saved, None)
         return saved.result()
 
-    @abstractmethod
-    def _start_save(self, full: bool, name: str | None, ends_loop: bool) -> Future[Checkpoint]: ...
-
     def keep(self, checkpoint: Checkpoint | str, name: str, *, replace: bool = False) -> Checkpoint:
         """Gives a checkpoint a name, so that it stays until that is released. It may have several.
 
         If another checkpoint has the name, this raises `CheckpointError`, or with `replace` takes it away.
         """
-        return self._keep_checkpoint(_id_of(checkpoint, "keep"), checked_name(name), replace)
+        return self._keep_checkpoint(id_of(checkpoint, "keep"), checked_name(name), replace)
 
     def release(self, checkpoint: Checkpoint | str) -> None:
         """Takes a name away. Its checkpoint then goes as any other does, at once if it is old.
 
         Given a checkpoint or its id, it takes away all its names, and its place among the ends of loops.
         """
-        self._release_checkpoint(_id_of(checkpoint, "release"))
+        self._release_checkpoint(id_of(checkpoint, "release"))
 
     def saved_variables(
         self,
@@ -255,7 +251,7 @@ class Session(ABC):
 
         It may be of another `workspace`, whose `owner` must be named if that is another user.
         """
-        wanted = None if checkpoint is None else _id_of(checkpoint, "saved_variables")
+        wanted = None if checkpoint is None else id_of(checkpoint, "saved_variables")
         return self._contents(self.workspace if workspace is None else workspace, wanted, owner)[1]
 
     @abstractmethod
@@ -265,20 +261,6 @@ class Session(ABC):
     @abstractmethod
     def _fork_into(self, other: Session, checkpoint: Checkpoint) -> None:
         """Makes the empty workspace of such a session a fork of one of this workspace's checkpoints."""
-
-    @abstractmethod
-    def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint: ...
-
-    @abstractmethod
-    def _release_checkpoint(self, checkpoint: str) -> None: ...
-
-    @abstractmethod
-    def _contents(
-        self, workspace: str, checkpoint: str | None, owner: str | None
-    ) -> tuple[Checkpoint, list[SavedVariable]]: ...
-
-    def _await_save(self, saved: Future[Checkpoint], progress: bool | None) -> None:  # noqa: B027
-        """Shows the progress of a save that takes a while."""
 
     @abstractmethod
     def scrub(self) -> list[DamagedPart]:
@@ -302,7 +284,7 @@ class Session(ABC):
         After `OutcomeUnknown` it may have happened, and if so a later call gets `StepsLost`.
         A variable that the checkpoint lacks is kept, and goes back to its first value.
         """
-        wanted = _id_of(checkpoint, "restore")
+        wanted = id_of(checkpoint, "restore")
         counts = self._shard_counts(shards) if shards else None
         # A serial session refuses no step after a restore, so a loop must hear of it before its next.
         with self._notes.acknowledging:
@@ -344,11 +326,11 @@ class Session(ABC):
         table = table.weight if isinstance(table, KeyedEmbedding) else table
         running.check_change(self, name_of(table), "grown")
         variables, record = self.variables(), name_of(table) + hashed_tables.RECORD
-        info = _find(variables, name_of(table))
+        info = find(variables, name_of(table))
         hashes = self.read(record) if any(it.name == record for it in variables) else None
         wanted = growth.plan(info, variables, factor, growth.reserve_of(info, hashes, reserve))
         if isinstance(table, Variable) and table.shape != info.shape:
-            if wanted.shape(_declared(table)) != info.shape:
+            if wanted.shape(declared(table)) != info.shape:
                 raise graph_error(f"growth of {info.name!r}", f"the workspace has it as {list(info.shape)}")
         elif wanted.factor > 1:
             self._grow(wanted)
@@ -375,7 +357,7 @@ class Session(ABC):
 
         def export_from(snapshot: Snapshot) -> None:
             wanted = {info.name: info.name for info in snapshot.variables} if variables is None else variables
-            chosen = {key: _find(snapshot.variables, name_of(variable)) for key, variable in wanted.items()}
+            chosen = {key: find(snapshot.variables, name_of(variable)) for key, variable in wanted.items()}
             export.write(path, chosen, snapshot, progress)
 
         scope = None if variables is None else dict.fromkeys(map(name_of, variables.values()), ALL_ROWS)
@@ -475,10 +457,6 @@ class Session(ABC):
     def __repr__(self) -> str:
         return f"<Session on {self.workspace!r}, run {self.run!r}>"
 
-    def _budget(self) -> contextlib.AbstractContextManager[None]:
-        """Surrounds the stages of one call of the user's."""
-        return contextlib.nullcontext()
-
     def _key(self, key: str | None, kind: str) -> str:
         if key is None:
             # Each kind is counted by itself, since the history keeps consecutive numbers in less room.
@@ -500,153 +478,9 @@ class Session(ABC):
         for name, shards in wanted.items():
             if not 0 < operator.index(shards) < 2**32:
                 raise graph_error(f"variable '{name}'", f"it cannot have {shards} shards")
-            info = _find(variables, name)
+            info = find(variables, name)
             by_row, by_bucket = growth.followers(info, variables)
             for other in (info, *(it for it in by_row if it.shards == info.shards)):
                 counts[other.name] = int(wanted.get(other.name, shards))
             counts |= {it.name: int(wanted.get(it.name, min(shards, it.shape[0]))) for it in by_bucket}
         return counts
-
-    @abstractmethod
-    def _compile(self, built: BuiltStep, placer: str) -> tuple[Any, Explanation]:
-        """Gives a handle for the methods below."""
-
-    def _explain(self, handle: Any) -> Explanation | None:
-        """The step's present plan, if that can have changed and can be asked for."""
-        return None
-
-    @abstractmethod
-    def _placement(self, handle: Any) -> dict[str, Any]:
-        """The fields of the protocol's `Placement`."""
-
-    @abstractmethod
-    def _release(self, handle: Any) -> None: ...
-
-    @abstractmethod
-    def _run(self, handle: Any, key: str, feeds: _core.Feeds, unless: list[str]) -> Committed:
-        """`unless` has the keys that rule the step out, if the session shares its run."""
-
-    @abstractmethod
-    def _submit(
-        self,
-        handle: Any,
-        key: str,
-        feeds: _core.Feeds,
-        unless: list[str],
-        finish: Callable[[Committed], Result],
-    ) -> Future[Result]: ...
-
-    def _refuse(self, key: str, error: Error) -> Future[Result]:
-        """The future of a step that failed before it could be submitted."""
-        return failed(error)
-
-    def _owns(self, loss: Loss) -> bool:
-        """Whether a loss is of this workspace. One that a program has made itself may name none."""
-        return loss.folder is None or self._folder() in (None, loss.folder)
-
-    @abstractmethod
-    def _folder(self) -> str | None:
-        """What tells the workspace from any other, if that is known."""
-
-    @abstractmethod
-    def _acknowledge(self, generation: int) -> None: ...
-
-    def _begin_loop(self, begun: BegunLoop) -> Future[object] | None:
-        """Records it for the run's later sessions, if any. It fails if there is a loss to hear of."""
-        return None
-
-    def _last_loop(self) -> BegunLoop | None:
-        return None
-
-    def _set_loop(self, prefix: str, state: LoopState) -> None:  # noqa: B027
-        """Tells the leader how a loop stands, so that a loss can say if it has undone a write beside it."""
-
-    def _interrupt_loop(self, prefix: str) -> None:  # noqa: B027
-        """The same for a loop that is raising. It neither waits nor fails."""
-
-    def _known_loops(self) -> KnownLoops:
-        return KnownLoops([], [])
-
-    def _streak(self) -> int:
-        """Changes when steps may go ahead again, after some have failed for the cluster's reasons."""
-        return 0
-
-    def _peek(self, info: VariableInfo, rows: Rows) -> np.ndarray | None:
-        """Some rows of a variable that is still as `info` says, if they can be had without a snapshot."""
-        return None
-
-    @abstractmethod
-    def _with_snapshot(self, use: Callable[[Snapshot], T], scope: Scope | None = None) -> T:
-        """Calls `use` on the workspace after the session's earlier steps; and again, if that is cut short.
-
-        The snapshot may lack whatever is outside `scope`.
-        """
-
-    @abstractmethod
-    def _grow(self, wanted: growth.Growth) -> None: ...
-
-    @abstractmethod
-    def _reshard(self, counts: dict[str, int], progress: bool | None) -> None: ...
-
-    @abstractmethod
-    def _await_loads(self, progress: bool | None, until: Callable[[], bool] = bool) -> None:
-        """Waits while any shard is being loaded, or `until` that says to stop."""
-
-    @abstractmethod
-    def _restore(self, checkpoint_id: str, counts: dict[str, int] | None = None) -> Loss: ...
-
-    @abstractmethod
-    def _drop(self, name: str) -> None: ...
-
-
-def name_of(variable: Variable | str) -> str:
-    if not isinstance(variable, Variable | str):
-        raise TypeError(
-            f"{variable!r} is not a variable or its name. To compute a tensor, fetch it in a step"
-        )
-    return variable if isinstance(variable, str) else variable.name
-
-
-def checked_name(name: str) -> str:
-    """A name that a checkpoint may have."""
-    if not isinstance(name, str):
-        raise TypeError(f"a checkpoint's name must be a str, not {name!r}")
-    _core.Interpreter.check_checkpoint_name(name)
-    return name
-
-
-def _id_of(checkpoint: Checkpoint | str, call: str) -> str:
-    if not isinstance(checkpoint, Checkpoint | str):
-        raise TypeError(f"{call} takes one of session.checkpoints(), or its id or name, not {checkpoint!r}")
-    return checkpoint if isinstance(checkpoint, str) else checkpoint.id
-
-
-def _declared(variable: Variable) -> VariableInfo:
-    """A variable that is still to be made, so that a call can refuse its arguments before it makes that."""
-    return VariableInfo(variable.name, variable.dtype, variable.shape, homes=())
-
-
-def _find(variables: list[VariableInfo], name: str) -> VariableInfo:
-    for info in variables:
-        if info.name == name:
-            return info
-    raise NoSuchVariable(f"the workspace has no variable {name!r}")
-
-
-def _rows(info: VariableInfo, rows: Any, verb: str = "read of") -> range | np.ndarray:
-    """Consecutive rows as a range, or else checked int64 ids."""
-    if rows is None:
-        return range(info.shape[0] if info.shape else 1)
-    if not info.shape:
-        raise InvalidRequest(f"{verb} '{info.name}': a scalar has no rows")
-    if isinstance(rows, slice) and (span := range(info.shape[0])[rows]).step == 1:
-        return span
-    ids = np.arange(*rows.indices(info.shape[0])) if isinstance(rows, slice) else np.asarray(rows)
-    if ids.size and ids.dtype.kind not in "iu":
-        raise InvalidRequest(f"{verb} '{info.name}': rows must be integers, not {ids.dtype}")
-    outside = ids[(ids < 0) | (ids >= info.shape[0])]
-    if outside.size:
-        raise InvalidRequest(
-            f"{verb} '{info.name}': row {outside[0]} is out of range for {info.shape[0]} rows"
-        )
-    return ids.astype(np.int64)

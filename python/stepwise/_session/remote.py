@@ -17,7 +17,9 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.variable import Variable
 from stepwise._session import control, forks, write
-from stepwise._session.base import EXCHANGES, Session, T, name_of
+from stepwise._session.arguments import name_of
+from stepwise._session.backend import T
+from stepwise._session.base import EXCHANGES, Session
 from stepwise._session.budgets import staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import ends_within

@@ -20,7 +20,9 @@ import numpy as np
 from stepwise import _core
 from stepwise._graph.graph import Graph
 from stepwise._session import forks
-from stepwise._session.base import NoSuchVariable, Session, T
+from stepwise._session.arguments import NoSuchVariable
+from stepwise._session.backend import T
+from stepwise._session.base import Session
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import Background, abandon, ends_within, wait_or_cancel
 from stepwise._session.growth import Growth
@@ -33,6 +35,16 @@ from stepwise._session.records import (
     Provenance,
     SavedVariable,
     VariableInfo,
+)
+from stepwise._session.serial_checkpoints import (
+    Done,
+    Saved,
+    provenance_of,
+    saved_in,
+    saved_value,
+    sessions,
+    source_initializers,
+    variables_of,
 )
 from stepwise._session.snapshot import Rows, Scope, Snapshot
 from stepwise._session.step import Committed, failed
@@ -50,22 +62,6 @@ from stepwise.init import from_checkpoint
 KEPT_BYTES_A_STEP = 64 << 10
 KEPT_BYTES = 16 << 20
 BACKGROUND_STEPS = 512
-
-
-class _Done(NamedTuple):
-    step: int
-    fingerprint: int
-
-
-class _Saved(NamedTuple):
-    checkpoint: Checkpoint
-    variables: _core.Interpreter
-    keys: dict[str, _Done]
-    ids: dict[str, int]
-    copied: dict[str, Provenance | None]
-
-    def is_same(self, other: _Saved) -> bool:
-        return (self.checkpoint.step, self.ids) == (other.checkpoint.step, other.ids)
 
 
 class _Drop(NamedTuple):
@@ -87,8 +83,6 @@ class _Compiled:
     """How often the session had dropped or restored when the step's variables were last known to exist."""
 
 
-# Stands in for a cluster's workspaces, for `sw.init.from_checkpoint`.
-_sessions: weakref.WeakValueDictionary[str, SerialSession] = weakref.WeakValueDictionary()
 _all_sessions: weakref.WeakSet[SerialSession] = weakref.WeakSet()
 _inherited: list[object] = []
 
@@ -109,7 +103,7 @@ def serial(
     The workspace is empty, or else a `fork` of a checkpoint of another serial session, as in `sw.connect`.
     """
     source = forks.source_of(fork, workspace)
-    saved = None if source is None else _saved_in(_sessions.get(source.workspace), *source[:2])
+    saved = None if source is None else saved_in(sessions.get(source.workspace), *source[:2])
     session = SerialSession(workspace, run)
     if source is not None and saved is not None:
         session._begin_as(source.workspace, saved)
@@ -125,13 +119,13 @@ class SerialSession(Session):
         # Steps with loops run on threads of their own, so that they can be cancelled. These have not ended.
         self._background: list[Background] = []
         self._interpreter: _core.Interpreter | None = _core.Interpreter()
-        self._keys: dict[str, _Done] = {}
+        self._keys: dict[str, Done] = {}
         self._fetches: OrderedDict[int, list[np.ndarray]] = OrderedDict()
         self._fetch_bytes = 0
         # Step numbers are not used again after a restore.
         self._highest_undone = 0
         self._saves = itertools.count(1)
-        self._saved: Kept[_Saved] = Kept()
+        self._saved: Kept[Saved] = Kept()
         self._losses: list[Loss] = []
         # A later variable of a name has a higher id. `_identified` gives them out.
         self._ids: dict[str, int] = {}
@@ -142,7 +136,7 @@ class SerialSession(Session):
         """The variables that are copies, and so have no initializer to differ from. None if it began cold."""
         self._removals = 0
         self._why_closed = "the session is closed"
-        _sessions[workspace] = self
+        sessions[workspace] = self
         _all_sessions.add(self)
 
     def _start_save(self, full: bool, name: str | None, ends_loop: bool) -> Future[Checkpoint]:
@@ -150,7 +144,7 @@ class SerialSession(Session):
         with self._turn():
             checkpoint = Checkpoint(f"serial-{next(self._saves)}", self._head(), size)
             records = dict(self._keys), dict(self._identified()), dict(self._copied)
-            saved = _Saved(checkpoint, self._open.copy(), *records)
+            saved = Saved(checkpoint, self._open.copy(), *records)
             try:
                 return _resolved(self._saved.add(checkpoint, saved, name, ends_loop, saved.is_same))
             except CheckpointError as error:
@@ -162,9 +156,9 @@ class SerialSession(Session):
     def _fork_into(self, other: Session, checkpoint: Checkpoint) -> None:
         assert isinstance(other, SerialSession), "this session has opened it"
         # Another session may have taken this one's name since.
-        other._begin_as(self.workspace, _saved_in(self, self.workspace, checkpoint.id))
+        other._begin_as(self.workspace, saved_in(self, self.workspace, checkpoint.id))
 
-    def _begin_as(self, workspace: str, saved: _Saved) -> None:
+    def _begin_as(self, workspace: str, saved: Saved) -> None:
         self._interpreter = saved.variables.copy()
         self._copied = dict.fromkeys(saved.ids, Provenance(workspace, saved.checkpoint.id))
 
@@ -181,10 +175,10 @@ class SerialSession(Session):
     def _contents(
         self, workspace: str, checkpoint: str | None, owner: str | None
     ) -> tuple[Checkpoint, list[SavedVariable]]:
-        source = self if workspace == self.workspace else _sessions.get(workspace)
-        saved = _saved_in(source, workspace, checkpoint)
+        source = self if workspace == self.workspace else sessions.get(workspace)
+        saved = saved_in(source, workspace, checkpoint)
         variables = [
-            SavedVariable(it.name, it.dtype, it.shape, it.shards) for it in _variables(saved.variables)
+            SavedVariable(it.name, it.dtype, it.shape, it.shards) for it in variables_of(saved.variables)
         ]
         return saved.checkpoint, variables
 
@@ -215,7 +209,7 @@ class SerialSession(Session):
 
     def variables(self) -> list[VariableInfo]:
         with self._turn():
-            infos = _variables(self._open)
+            infos = variables_of(self._open)
             return [dataclasses.replace(it, provenance=self._copied.get(it.name)) for it in infos]
 
     def drop_workspace(self) -> None:
@@ -290,7 +284,7 @@ class SerialSession(Session):
         with self._turn():
             unused = self._declare(self._open, handle)
         text = f"{count} operations, run one by one in this process"
-        return handle, Explanation(text, count, 1, 1, 0.0, 0.0, unused, _source_initializers(built.native))
+        return handle, Explanation(text, count, 1, 1, 0.0, 0.0, unused, source_initializers(built.native))
 
     def _placement(self, handle: _Compiled) -> dict[str, Any]:
         variables, operations = handle.step.outline()
@@ -306,11 +300,11 @@ class SerialSession(Session):
             return []
         sources = {name: json.loads(source) for name, _, source in handle.step.imports()}
         optional, cold = set(handle.step.optional_imports()), []
-        for name in (info.name for info in (_variables(interpreter) if sources else ())):
+        for name in (info.name for info in (variables_of(interpreter) if sources else ())):
             is_warm = "Upload" not in sources.pop(name, ["Upload"]) and name not in optional
             cold += [name] if is_warm and self._copied.get(name) is None else []
         arrays = {
-            name: _saved_value(name in optional, **source["Checkpoint"])
+            name: saved_value(name in optional, **source["Checkpoint"])
             if "Checkpoint" in source
             else handle.held_arrays.get(name)
             for name, source in sources.items()
@@ -319,7 +313,7 @@ class SerialSession(Session):
         handle.removals = self._removals
         for name in (name for name in arrays if name not in handle.held_arrays):
             is_lacking = "Checkpoint" in sources[name] and arrays[name] is None
-            self._copied[name] = None if is_lacking else _provenance_of(sources[name])
+            self._copied[name] = None if is_lacking else provenance_of(sources[name])
         return [*cold, *(name for name in unused if name not in self._copied)]
 
     def _release(self, handle: _Compiled) -> None:
@@ -339,7 +333,7 @@ class SerialSession(Session):
             if key in self._keys:
                 return self._recall(key, fingerprint)
             before = None if handle.removals == self._removals else set(self._identified())
-            done = _Done(max(self._head(), self._highest_undone) + 1, fingerprint)
+            done = Done(max(self._head(), self._highest_undone) + 1, fingerprint)
             # The updates and the key are one action, which Ctrl-C cannot divide.
             record = functools.partial(self._keys.__setitem__, key, done)
             fetches: list[np.ndarray] = []
@@ -443,7 +437,7 @@ class SerialSession(Session):
             interpreter = self._open
             checkpoint, variables, keys, ids, copied = self._saved.find(checkpoint_id)
             resharded = _resharded(interpreter, counts or {})
-            now, present = {info.name: info for info in _variables(resharded)}, self._identified()
+            now, present = {info.name: info for info in variables_of(resharded)}, self._identified()
             undone = {key: done.step for key, done in self._keys.items() if keys.get(key) is not done}
             reason = f"checkpoint {checkpoint.id} was restored"
             steps, to_redo = list(undone.values()), [key for key in undone if key not in keys]
@@ -456,7 +450,7 @@ class SerialSession(Session):
             restored.declare_as_in(resharded, kept)
             self._losses.append(loss)
             self._highest_undone = max(self._highest_undone, self._head())
-            for info in _variables(restored):
+            for info in variables_of(restored):
                 is_resharded = info.name not in returning or info.name in (counts or {})
                 if is_resharded and now[info.name].shape == info.shape:
                     restored.reshard(info.name, len(now[info.name].homes))
@@ -475,7 +469,7 @@ class SerialSession(Session):
 
     def _identified(self) -> dict[str, int]:
         """The id of each variable that exists."""
-        names = (info.name for info in _variables(self._open))
+        names = (info.name for info in variables_of(self._open))
         self._ids = {name: self._ids[name] if name in self._ids else next(self._new_ids) for name in names}
         return self._ids
 
@@ -492,63 +486,6 @@ class SerialSession(Session):
                 self._drops.append(drop)
 
 
-def _saved_in(session: SerialSession | None, workspace: str, checkpoint: str | None) -> _Saved:
-    if session is None or session._interpreter is None:
-        raise CheckpointError(f"there is no workspace '{workspace}' to start from")
-    if (saved := session._saved.get(checkpoint)) is None:
-        lack = f"no checkpoint '{checkpoint}'" if checkpoint else "never been saved"
-        raise CheckpointError(f"the workspace '{workspace}' has {lack}")
-    return saved
-
-
-def _find_saved(workspace: str, checkpoint: str | None) -> _Saved | None:
-    session = _sessions.get(workspace)
-    return None if session is None else session._saved.get(checkpoint)
-
-
-def _provenance_of(source: dict[str, Any]) -> Provenance:
-    """Of a native source that has just been read."""
-    if saved := source.get("Checkpoint"):
-        workspace = saved["workspace"]
-        found = _saved_in(_sessions.get(workspace), workspace, saved["checkpoint"])
-        return Provenance(workspace, found.checkpoint.id)
-    path = source["File"]["path"]
-    return Provenance(None, "" if path.startswith("s3://") else str(os.stat(path).st_mtime_ns))
-
-
-def _source_initializers(step: _core.Step) -> dict[str, Any]:
-    """As in `Explanation`."""
-    found = {}
-    for name, _, encoded in step.imports():
-        source = json.loads(encoded).get("Checkpoint")
-        saved = source and _find_saved(source["workspace"], source["checkpoint"])
-        if saved and (init := saved.variables.random_initializer(source["variable"])):
-            found[name] = init
-    return found
-
-
-def _saved_value(
-    is_optional: bool, workspace: str, variable: str, checkpoint: str | None, owner: str | None
-) -> np.ndarray | str | None:
-    """A variable in a checkpoint of the newest serial session on that workspace, which must still be open.
-
-    A string says why it cannot be had. Serial sessions have no users, so any `owner` will do.
-    """
-    session, saved = _sessions.get(workspace), _find_saved(workspace, checkpoint)
-    if session is None or session._interpreter is None:
-        why = f"there is no workspace '{workspace}' to start from"
-    elif saved is None:
-        lack = f"no checkpoint '{checkpoint}'" if checkpoint else "never been saved"
-        why = f"the workspace '{workspace}' has {lack}"
-    elif all(info.name != variable for info in _variables(saved.variables)):
-        if is_optional:
-            return None
-        why = f"the checkpoint '{saved.checkpoint.id}' of '{workspace}' has no variable '{variable}'"
-    else:
-        return saved.variables.read(variable, None)
-    return why
-
-
 def _resharded(interpreter: _core.Interpreter, counts: dict[str, int]) -> _core.Interpreter:
     changed = interpreter.copy()
     for name, shards in counts.items():
@@ -558,7 +495,7 @@ def _resharded(interpreter: _core.Interpreter, counts: dict[str, int]) -> _core.
 
 class _Held(Snapshot):
     def __init__(self, interpreter: _core.Interpreter) -> None:
-        self._interpreter, self.variables = interpreter, _variables(interpreter)
+        self._interpreter, self.variables = interpreter, variables_of(interpreter)
 
     def _fetch(
         self, info: VariableInfo, chunks: Iterator[tuple[int, Rows]]
@@ -566,10 +503,6 @@ class _Held(Snapshot):
         for start, rows in chunks:
             ids = np.arange(rows.start, rows.stop, dtype=np.int64) if isinstance(rows, range) else rows
             yield start, np.atleast_1d(self._interpreter.read(info.name, ids if info.shape else None))
-
-
-def _variables(interpreter: _core.Interpreter) -> list[VariableInfo]:
-    return [VariableInfo.from_wire(fields) for fields in interpreter.variables()]
 
 
 def _size(arrays: list[np.ndarray]) -> int:
