@@ -130,7 +130,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Reading the known gaps as a sceptic](known-gaps.md)
 - [Waiting for the store](waiting-for-the-store.md): what renews a call that needs it
 - [Saying maybe, and whose keys were lost](saying-maybe.md)
-- [Checking the round](checking-the-round.md), and [the soak's rare failures, hung files and tiny variables](rare-failures.md)
+- [Checking release 0.2](checking-the-round.md), and [the soak's rare failures, hung files and tiny variables](rare-failures.md)
 - [Checks that could not fail](checks-that-could-not-fail.md), and [tests that failed by chance](tests-that-failed-by-chance.md)
 - [The tests that changed for 0.3](tests-that-changed-for-0.3.md)
 - [Replaying a run on 1.2 TB in one process](replaying-terabytes.md)
@@ -142,6 +142,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [An independent check of owners, sparse steps, layered saves and warm starts](mixed-check.md)
 - [Checking large work under faults](checking-large-work.md), and the promises that no recorder checks
 - [Every promise, checked from outside](promise-check-1.md), [a second time](promise-check-2.md), [a third](promise-check-3.md), [a fourth](promise-check-4.md), [a fifth](promise-check-5.md), [a sixth](promise-check-6.md), [a seventh](promise-check-7.md) and [an eighth](promise-check-8.md), and [what the fixes cost](cost-of-the-fixes.md)
+- [The fixes after release 0.2](fixes-after-0.2.md)
 - [The promises, compared with those of 0.2](promises-since-0.2.md)
 - [The last sweep of seeds](last-sweep-of-seeds.md)
 - [What removing the classes of bugs cost](cost-of-removing-the-classes.md)

@@ -176,3 +176,9 @@ that for the best that a clean network could do.
 | 48,000 tasks on 10,000 | 40 | 70, 40 |
 
 So more machines are not faster. Pack 8 or 16 tasks on a machine: the main job moves 54 MB a step on 60 machines and 235 MB on 480.
+
+## Why the model left the manual
+
+It was last fitted to 12 runs of release 0.2 on 30 to 150 real machines: a calm step took 3.2 ms for each MB from the busiest machine, 0.07 ms for each MB from all, and 0.28 ms for each machine.
+Fitted to 30 and 60 machines alone, it was 14% too quick on 130 and 26% on 150. Release 0.3 has relays, striped exchanges and plans that leave machines out, which those runs say nothing of.
+So the model, its script, its runs and the extrapolations to 12 TB were removed. They are in `bf0fc842`.

@@ -1,8 +1,8 @@
 # Checking large work under faults
 
-Much of what this round added runs only when work is large: fragments, slices, spills, patched plans and relays. The five recorders all ran small
+Much of what release 0.2 added runs only when work is large: fragments, slices, spills, patched plans and relays. The five recorders all ran small
 work, so none of that had met a fault on real processes. A checker who had written none of it listed the promises from the documents, compared them with the
-judges' rules, and extended [the mixed check](mixed-check.md). [Checking the round](checking-the-round.md#real-processes) has the results.
+judges' rules, and extended [the mixed check](mixed-check.md). [Checking release 0.2](checking-the-round.md#real-processes) has the results.
 
 ## What was added
 

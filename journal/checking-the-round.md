@@ -1,10 +1,10 @@
-# Checking the round
+# Checking release 0.2
 
 This is what was run on release 0.2 once everything was in, and what it found.
 
 ## The simulator
 
-Each part of the round had passed a few thousand seeds by itself. The merged code was then run at a larger scale, three times, over all families.
+Each part of the release had passed a few thousand seeds by itself. The merged code was then run at a larger scale, three times, over all families.
 
 | Seeds | Failures | Cause | What was done |
 |---|---|---|---|
@@ -79,7 +79,7 @@ judges then ran side by side on `015f003`, on one busy machine, with seed 41 and
 
 The shapes `routed`, `summed` and `vast` ran only on earlier commits, with no violation. So did the only run that undid a write in slices.
 
-On 13 real machines, with losses of power, partitions, the store's faults and hostile users, three of the recorders [found no violation](../docs/real-machines.md#faults-under-load)
+On 13 real machines, with losses of power, partitions, the store's faults and hostile users, three of the recorders [found no violation](#faults-under-load)
 on a build from just before `2504bb3`. The masters' logs showed the third fault there. A shorter run on `e52bd23` showed that it had gone.
 
 ### Earlier, on `db93f33`
@@ -191,3 +191,20 @@ All the runs were on one busy machine, for two minutes each. The steps and fault
 After the fix, the run that had failed passed with the same seed, and so did 6,900 seeds of the simulator's `backups` and 4,800 of other families.
 
 No recorder covers a loss of power on this build, a store that is away for 15 minutes, expired certificates, a second cluster on S3, or any figure of speed in the guides. The tests alone cover most of the limits for users.
+
+## Faults under load
+
+Three of [the judge's workloads](../docs/testing.md) ran on 13 machines of 1 to 4 cores, with SeaweedFS as the store and nine hostile users throughout. They ran two at a time,
+in two runs of about three minutes. `lossless` and `tickets` stopped before the store's faults began.
+
+| Check | Faults | Steps | Rollbacks that nobody asked for | Longest wait | Violations |
+|---|---|---|---|---|---|
+| Lossless, with two copies | Losses of power, partitions and freezes, of one machine or master at a time | 7,538 | 0 | 5.8 s | 0 |
+| Mixed, with two copies | The same, and then the store frozen for 16 s and cut off for 9 s, with a loss of power or a frozen leader meanwhile | 12,384 | 0 | 25.1 s | 0 |
+| Tickets, with one copy | Losses of power on a shard's machine, on every master, and on the whole cluster; an empty disk; a one-way partition | 2,896 | 1 | 9.2 s | 0 |
+| Mixed, with one copy and shards of 20 MB | The same, and then the store cut off for 34 s while a shard was lost, and the store killed | 4,137 | 3 | 25.0 s | 0 |
+
+The first wait of 25 s came when one hostile user's rollback deposed several leaders in a row, which [has been mended](checking-large-work.md#what-it-found).
+In a third run of 7,244 steps, with four losses of power, the same rollback caused no election and the longest wait was 4.9 s.
+
+`lossless` and `tickets` on 60 machines, and jumps of a real clock, were last run with earlier releases.

@@ -63,7 +63,7 @@ Someone else read every such change from `92216eb5` to `c0296ff9`. Two were wide
 
 The narrowing rests on reading. A client that ended a streak only at its first failure passed both the old judge and the new, on 300 seeds.
 
-The round began with five additions to make. Backups with freezes and crashes, a family whose fault repeats, and causes are done. Random programs are compared with NumPy, but only fixed ones with PyTorch. The runbook's procedures
+The check began with five additions to make. Backups with freezes and crashes, a family whose fault repeats, and causes are done. Random programs are compared with NumPy, but only fixed ones with PyTorch. The runbook's procedures
 are done, the ceiling on memory is missing from independent, stored and turnover, and only the recorder and single tests stall one kind of request to S3. These allowances remain:
 
 - In the simulator, each fault earns a step another attempt, and progress is due only once all faults have healed. Only the scenarios ask for an end, or for progress, under endless faults.

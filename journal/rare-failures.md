@@ -1,6 +1,6 @@
 # The soak's rare failures, hung files and tiny variables
 
-This continues [the check of the round](checking-the-round.md), which ended with one failing seed that nobody understood.
+This continues [the check of release 0.2](checking-the-round.md), which ended with one failing seed that nobody understood.
 
 ## An import that a task kept for ever
 

@@ -16,5 +16,5 @@ draft keeps no ids. Reserving room at the leader would have left out copies from
 **Later.** One copy alone could still take 112 MiB by its own count, whatever the task's size, and more in truth, since a draft grew by doubling and was then copied.
 The forty starts took the task to 391 MiB, of which three shards were 180. Our first guess was that the allocator kept freed memory, but purging at once gave 389.
 Parts and windows now shrink with the allowance, and a draft is written where its part is sent from. That gave 314.
-Another 60 MiB were idle blocks of the pool, which no limit counted. Since [they give way to shards](flat-programs.md), the peak is 261 MiB, of which 27 are the executable's shared pages.
+Another 60 MiB were idle blocks of the pool, which no limit counted. Since [they give way to shards](../flat-programs.md), the peak is 261 MiB, of which 27 are the executable's shared pages.
 The buffers of loads and saves still have their allowances beside the limit, so a task that is full of shards passes it by those.
