@@ -54,3 +54,8 @@ So each lever nearly doubles the rate. But `1ba85748` had made about 730 on all 
 - The one save, of 25.7 GB, took 68 s.
 - Machines were marked slow for answering 18 to 33 ms late, which ended three epochs.
 - Stalls were taken for a slow link. Going round it moved 64 shards in the middle of the save, which cost two fifths of the rate and a pause of 2 s.
+
+## The last two runs
+
+**Questions.** On 300 machines, with the saves' pace and the false alarms mended, what does the job make with a save every 30 s, and do its records equal their replays?
+On 1,000, once: how soon is the first step, what is the rate with and without the delay, and is a step lost when 5% of the compute machines and then the leader die?
