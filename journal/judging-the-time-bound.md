@@ -86,3 +86,11 @@ The only machine froze seven times, for 11.9 s in all and never for more than 2.
 So the system was right not to fail it, which `a_long_step_outlasts_any_number_of_silences_while_its_machines_run_for_most_of_the_time` checks.
 
 This is the case in which the judge asks for more than is promised. With the work for later steps excused, the seed passes. The judge stays as it is, since that would also excuse a hang while any later step runs.
+
+## A call behind a step that was overtaken
+
+A step that was submitted later can be launched first. The judge stopped the clock of each step that it had overtaken, but not those of the reads and saves behind such a step, which have no attempts of their own to show their place.
+In `relapses` 773002982 [it failed a pin](bugs/read_behind_failing_steps_ends_late.md) that ended 9 ms after the two steps that it had to follow, and which it passed.
+
+The work that stops a step's clock now also stops those of its session's later calls, while that step is unanswered and all that they need is within reach. Earlier calls and other sessions' calls gain nothing.
+The other choice was to have the system fail the pin at 30 s. Its shard was then within reach, and had been for more than half of the time, so that error would have been needless.

@@ -7,7 +7,8 @@
 //!
 //! Where slow processes work in slices, a single step can take long. There the clock also stands still while tasks are seen to compute
 //! the call's own step, or an earlier one of its workspace, with all that the call needs within reach. A step is earlier if it was
-//! submitted earlier. Of one that was submitted later, only an attempt that was ahead of the call's first in the order counts.
+//! submitted earlier. Of one that was submitted later, only an attempt counts that was ahead, in the order, of the first attempt at the call
+//! or at an unanswered step of its session that the call must follow.
 //! Only one attempt at a step counts, and one more for each fault, so a system that starts steps again and again is not excused.
 //!
 //! A cut between two machines puts their shards out of reach, but not for a save or a pin, which cross no such link, nor for a step that
@@ -106,6 +107,7 @@ fn stop_clocks(
     is_within_reach: impl Fn(&Call) -> bool,
 ) {
     let workspace = history[step.call].workspace.clone();
+    let mut overtaken_sessions = BTreeSet::new();
     for (at, call) in
         history.iter_mut().enumerate().filter(|(_, it)| it.ended.is_none() && it.workspace == workspace)
     {
@@ -114,7 +116,10 @@ fn stop_clocks(
             Ask::Submit(_) | Ask::Pin | Ask::Peek { .. } | Ask::Save | Ask::SaveFull | Ask::SaveNamed(_)
         );
         let was_ahead = |first: &StepKey| attempt.epoch == first.epoch && attempt.ticket < first.ticket;
-        let is_behind = at >= step.call || call.attempts.first().is_some_and(was_ahead);
+        if call.attempts.first().is_some_and(was_ahead) {
+            overtaken_sessions.insert(call.session);
+        }
+        let is_behind = at >= step.call || overtaken_sessions.contains(&call.session);
         if is_ordered && is_behind && is_within_reach(call) {
             call.computed.entry(step).or_default().entry(attempt).or_default().extend(turns.iter().cloned());
         }
@@ -339,6 +344,23 @@ mod tests {
             stop_clocks(&mut history, (Launched { call: 1, faults: 0 }, other), &turns, |_| true);
             assert_eq!(is_in_time(&history[0], Duration::from_secs(40)), is_excused);
         }
+    }
+
+    #[test]
+    fn a_step_that_has_overtaken_another_stops_only_the_clocks_of_the_calls_that_must_follow_that_one() {
+        let key = |ticket| StepKey { workspace: WorkspaceId(0), epoch: Epoch(1), ticket: Ticket(ticket) };
+        // The second call is the step that is overtaken, and the last is the one that overtakes it.
+        let excused = |ended, is_within_reach| {
+            let mut history = [0, 0, 0, 2, 1].map(|session| call("space", session, Ask::Pin, None, None));
+            (history[1].attempts, history[1].ended) = ([key(5)].into(), ended);
+            let turns = vec![Duration::ZERO..Duration::from_secs(10)];
+            stop_clocks(&mut history, (Launched { call: 4, faults: 0 }, key(4)), &turns, |_| is_within_reach);
+            assert!(history.iter().all(|call| !is_in_time(call, Duration::from_secs(41))));
+            [0, 2, 3].map(|at| is_in_time(&history[at], Duration::from_secs(31)))
+        };
+        assert_eq!(excused(None, true), [false, true, false]);
+        assert_eq!(excused(None, false), [false; 3], "it needs an unreachable shard");
+        assert_eq!(excused(Some(Duration::ZERO), true), [false; 3], "the step ahead of it has ended");
     }
 
     #[test]

@@ -144,6 +144,12 @@ fn is_due_to_resharding(evidence: &Evidence, call: &Call) -> bool {
         (Some(Error::Graph(why)), Ask::Compile(_) | Ask::CompileStep(_) | Ask::Submit(_)) => {
             why.message.contains("session.reshard") && met_since(Duration::ZERO, asks_to_divide)
         }
+        // Its first sending may have made the variables, before they were divided otherwise.
+        (Some(Error::Unconfirmed(why)), Ask::Compile(_) | Ask::CompileStep(_)) => {
+            why.contains("session.reshard")
+                && met_since(Duration::ZERO, asks_to_divide)
+                && evidence.causes.explain_resending(evidence.history, call)
+        }
         (Some(Error::Invalid(why)), Ask::Move(_)) => {
             why.contains("has no shard") && met_since(Duration::ZERO, asks_to_divide)
         }
