@@ -13,6 +13,7 @@ use stepwise_protocol::client::{
 use stepwise_protocol::control::{Health, Report};
 use stepwise_protocol::deadline::{CallKind, Deadline, Waiter};
 use stepwise_protocol::step::{Failure, Launch};
+use stepwise_protocol::timing::{CLIENT_MOST_STALLED, CLIENT_PATIENCE};
 use stepwise_tensor::{DType, Tensor};
 
 use super::health::holders;
@@ -1326,6 +1327,42 @@ fn a_save_that_has_waited_for_a_steps_failed_attempts_fails_with_it_and_a_recent
         assert!(matches!(world.reply(&client, call), Some(Err(Error::Unavailable(_)))));
     }
     assert!(matches!(world.wait(&client, saves[1]), Ok(Reply::Saved(_))));
+}
+
+#[test]
+fn no_kind_of_call_outlasts_the_bound_behind_a_step_that_faults_have_failed() {
+    let requests = [
+        (Request::Pin, CallKind::Other),
+        (Request::PinRows(vec![("v".into(), 0..1)]), CallKind::Other),
+        (Request::Save, CallKind::Save),
+        (Request::SaveFull, CallKind::Save),
+        (Request::Reshard(vec![("v".into(), 1)]), CallKind::Other),
+        (Request::DropVariable("v".into()), CallKind::Other),
+    ];
+    let clients_deadline = Deadline { least_wait: CLIENT_PATIENCE, most_stalled: CLIENT_MOST_STALLED };
+    // With these lulls the step fails for a shard that is out of reach, or for repeating its work.
+    for lull in [5, 13, 14, 18, 26] {
+        for (request, kind) in &requests {
+            let (mut world, mut client) = started();
+            let step = world.submit(&mut client, "long");
+            let waiter =
+                Waiter { call: world.send(&mut client, request.clone()), began: world.now, kind: *kind };
+            world.pass(seconds(13));
+            world.disconnect(PARAMETER);
+            world.join(PARAMETER);
+            world.pass(seconds(lull));
+            world.disconnect(PARAMETER);
+            assert!(matches!(world.wait(&client, step), Err(Error::Unavailable(_))));
+            world.pass((waiter.began + seconds(29)).saturating_sub(world.now) + seconds(1));
+            let Progress { stalls, now, .. } = world.progress(&mut client);
+            assert!(
+                world.reply(&client, waiter.call).is_some()
+                    || stalls.has_expired(waiter, clients_deadline, now),
+                "{request:?} goes on after {:?}, with a lull of {lull} s",
+                now - waiter.began
+            );
+        }
+    }
 }
 
 /// A step that uses no variable, and computes on the second machine.

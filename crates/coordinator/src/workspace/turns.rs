@@ -56,14 +56,22 @@ impl Workspace {
             }
             Ok(_) if self.shards.holds_steps_back() => Turn::Passed,
             Ok((step, route)) => self.launch_step(cx, session, step, &route),
-            Err(wait) => {
-                self.note_waits(cx, [(self.steps.next_caller(session), wait.clone())]);
-                match wait {
-                    Wait::Busy if self.steps.goes_first(session, cx.now) => Turn::Held,
-                    wait => self.steps.wait_or_fail(cx, session, wait),
-                }
-            }
+            Err(wait) => self.hold_or_fail_step(cx, session, wait),
         }
+    }
+
+    fn hold_or_fail_step(&mut self, cx: &mut Context, session: SessionId, wait: Wait) -> Turn {
+        let (caller, is_trouble) = (self.steps.next_caller(session), matches!(wait, Wait::Trouble(..)));
+        self.note_waits(cx, [(caller, wait.clone())]);
+        if matches!(wait, Wait::Busy) && self.steps.goes_first(session, cx.now) {
+            return Turn::Held;
+        }
+        let turn = self.steps.wait_or_fail(cx, session, wait);
+        if is_trouble && matches!(turn, Turn::Taken) {
+            self.accounts.note_given_up(caller);
+            self.give_up_expired_calls(cx);
+        }
+        turn
     }
 
     /// Does whatever is next towards being able to launch a session's next step, and gives its plan once it can be.
