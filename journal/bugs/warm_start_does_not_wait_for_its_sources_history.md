@@ -8,3 +8,5 @@ with no fault left. Its source was about to be taken in.
 **Fix.** The compile waits for it as for any trouble, and so for as long as opening that workspace would.
 
 **Test.** `a_warm_start_waits_for_the_history_of_its_source`, in the coordinator's `tests/histories.rs`.
+
+The listing of a checkpoint, with which a fork begins, had the same flaw (`names` 1410025016 at `bf0fc842`). It now waits likewise (`the_listing_of_a_checkpoint_waits_for_the_history_of_its_workspace`).

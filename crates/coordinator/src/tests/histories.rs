@@ -2,6 +2,7 @@
 
 use stepwise_graph::ImportSource;
 use stepwise_protocol::client::{Error, Reply, Request};
+use stepwise_protocol::keeps::CheckpointAddress;
 use stepwise_protocol::watch::Watch;
 
 use super::backups::lose_log_and_agents;
@@ -177,6 +178,22 @@ fn expect_recovering(world: &mut World) {
     assert!(matches!(&report, Ok(Reply::VitalsReport(it)) if it.recovering.len() == 1), "{report:?}");
     let plans = world.call(&mut operator, Request::Watch(Watch::Plans("w".into()), None));
     assert!(matches!(plans, Err(Error::Unavailable(_))), "{plans:?}");
+}
+
+#[test]
+fn the_listing_of_a_checkpoint_waits_for_the_history_of_its_workspace() {
+    let mut world = recovering();
+    let mut client = client_of(&mut world, "tonight", "run");
+    let request =
+        Request::Contents(CheckpointAddress { workspace: "w".into(), checkpoint: None, owner: None });
+    let (began, outcome) = (world.now, world.call(&mut client, request.clone()));
+    assert!(matches!(&outcome, Err(Error::Unavailable(why)) if why.contains("being read")), "{outcome:?}");
+    assert!(world.now - began < seconds(25));
+
+    let call = world.send(&mut client, request);
+    world.pass(seconds(5));
+    release_history(&mut world);
+    assert!(matches!(world.wait(&client, call), Ok(Reply::Contents(it)) if it.variables[0].name == "v"));
 }
 
 #[test]

@@ -10,11 +10,12 @@ use stepwise_tensor::Tensor;
 use stepwise_trace::Timeline;
 
 use super::Workspace;
+use super::contents::Listing;
 use crate::context::Context;
 use crate::io::{ConnectionId, StoreCallId};
 use crate::outbox::Caller;
 use crate::planner::job::Outcome;
-use crate::plans::{UploadRequest, checkpoint_contents};
+use crate::plans::UploadRequest;
 use crate::store_jobs::StoreOutput;
 
 /// From clients.
@@ -122,9 +123,7 @@ impl Workspace {
             }
             Request::Contents(address) => {
                 access?;
-                let contents = checkpoint_contents(cx, &address, self.steps.user_of(session))?;
-                cx.charge_work(self.id, contents.variables.len());
-                cx.out.reply(caller, Ok(Reply::Contents(contents)));
+                self.list_checkpoint(cx, Listing::new(session, caller, address, cx.now));
             }
             Request::Compile(id, step, placer) => {
                 access?;

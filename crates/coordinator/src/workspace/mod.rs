@@ -8,6 +8,7 @@
 
 mod accounts;
 mod barriers;
+mod contents;
 mod deadlines;
 mod inputs;
 mod recovery;
@@ -23,6 +24,7 @@ use stepwise_protocol::control::{Command, NewEpoch};
 use stepwise_protocol::{Epoch, WorkspaceId};
 
 use self::accounts::Accounts;
+use self::contents::Listing;
 use self::store_waits::StoreWaits;
 use crate::context::Context;
 use crate::durability::{Unrecorded, WorkspaceDurability};
@@ -45,6 +47,8 @@ pub(super) struct Workspace {
     monitor: Monitor,
     accounts: Accounts,
     store_waits: StoreWaits,
+    /// The listings of checkpoints whose workspaces have yet to be taken in from the store.
+    listings: Vec<Listing>,
     /// The coordinator asks it directly about sessions, witnesses and replies.
     pub durability: WorkspaceDurability,
     /// What its variables, runs and losses take in the ledger, as of the last tick.
@@ -71,6 +75,7 @@ impl Workspace {
             monitor: Monitor::new(id),
             accounts: Accounts::default(),
             store_waits: StoreWaits::default(),
+            listings: Vec::new(),
             durability: WorkspaceDurability::new(cx, id),
             metadata_bytes: 0,
             store_bytes: usage::StoreBytes::default(),
@@ -160,6 +165,7 @@ impl Workspace {
         self.plans.leave_unfit_machines(cx, &self.shards, self.budget(), |step| self.steps.is_awaiting(step));
         self.steps.spread_watermark(cx, &self.shards, &self.snapshots);
         self.appoint_witnesses(cx);
+        self.retry_listings(cx);
         self.note_store_waits(cx);
         self.watch_for_stalls(cx);
         self.give_up_expired_calls(cx);
