@@ -7,12 +7,12 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The data folder cannot be used.
-    #[error("the data folder {}: {source}", folder.display())]
+    #[error("the data folder {}: {cause}", folder.display())]
     Folder {
         /// The folder.
         folder: PathBuf,
         /// What went wrong.
-        source: std::io::Error,
+        cause: std::io::Error,
     },
     /// The master could not be reached.
     #[error(transparent)]

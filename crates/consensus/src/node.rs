@@ -73,14 +73,14 @@ impl<M: Machine> Node<M> {
             off_thread(move || Disk::open(&folder, format).and_then(|disk| Ok((disk.old_log()?, disk))))
                 .await;
         let (old_log, disk) =
-            opened.map_err(|source| Error::Folder { folder: config.folder.clone(), source })?;
+            opened.map_err(|cause| Error::Folder { folder: config.folder.clone(), cause })?;
         let old_log = old_log.map(Arc::new);
         // Otherwise every bootstrap would fail, for as long as the process runs.
         if let Some(old_log) = old_log.clone()
-            && let Err(source) = off_thread(move || old_log.state::<M>(format).map(drop)).await
-            && matches!(source.kind(), io::ErrorKind::InvalidData | io::ErrorKind::Unsupported)
+            && let Err(cause) = off_thread(move || old_log.state::<M>(format).map(drop)).await
+            && matches!(cause.kind(), io::ErrorKind::InvalidData | io::ErrorKind::Unsupported)
         {
-            return Err(Error::Folder { folder: config.folder, source });
+            return Err(Error::Folder { folder: config.folder, cause });
         }
         let phase = watch::Sender::new(Phase::Waiting(random_id(), old_log));
         let (peers, found_leader) = (watch::Sender::new(config.peers.clone()), watch::Sender::default());
@@ -244,7 +244,7 @@ impl<M: Machine> Node<M> {
         Ok(())
     }
 
-    pub(crate) fn folder_error(&self, source: io::Error) -> Error {
-        Error::Folder { folder: self.config.folder.clone(), source }
+    pub(crate) fn folder_error(&self, cause: io::Error) -> Error {
+        Error::Folder { folder: self.config.folder.clone(), cause }
     }
 }
