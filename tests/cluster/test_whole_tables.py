@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
@@ -31,7 +30,23 @@ def norm(x, *axes):
     return sw.sqrt(sw.square(x).sum(*axes, keepdims=bool(axes)))
 
 
+def ramp(*shape):
+    return np.linspace(-1, 1, np.prod(shape), dtype="float32").reshape(shape)
+
+
+READS = {
+    "extremes": lambda t: [t.max(0), t.argmin(0), t.min()],
+    "sums": lambda t: [t.sum(), t.mean(0), t.sum(1)],
+    "a vector": lambda t: [t @ ramp(WIDTH)],
+    "a matrix": lambda t: [(t @ ramp(WIDTH, 6)).argmax(0)],
+    "a product over rows": lambda t: [t[:, 0] @ t],
+    "slices": lambda t: [t[:5], t[-3:], t[::100_000], t[:, 3]],
+}
 STEPS = {
+    **{
+        f"decay and {name}": lambda t, read=read: (read(t), t.assign(-0.5 * t))
+        for name, read in READS.items()
+    },
     "norm": lambda t: ([norm(t), abs(t).max(0), (t * t).mean(0), norm(t, 1).min(), (t > 0).sum()], []),
     "decay": lambda t: ([norm(t)], t.assign(0.99 * t)),
     "decay and rows": lambda t: ([t[[7]]], [t.subtract(0.01 * t), t.scatter_add([7, 7], 1)]),
@@ -62,15 +77,10 @@ def test_it_equals_the_serial_run(session, name, table):
         assert session.read(table, rows).tobytes() == serial.read(table, rows).tobytes()
 
 
-@known_issue("reduced_table_with_a_decay_runs_out_of_memory")
 def test_a_table_is_reduced_and_decayed_in_one_step():
     table = sw.Graph().variable("table", (3 * 280 * 1024, 256), init=1.0, shards=3)
     with sw.local(3, 1, machines=4, parameter_memory="512MiB") as cluster, cluster.session() as session:
-        try:
-            session.compile(table.max(0), table.assign(table * -0.5)).run()
-        except sw.PlacementError as error:
-            expect_fixed("task_memory" not in str(error), str(error))
-            raise
+        session.compile(table.max(0), table.assign(table * -0.5)).run()
         assert (session.read(table, [0]) == -0.5).all()
 
 

@@ -34,9 +34,10 @@ fn each_element_of_a_product_is_one_chain_of_fused_multiply_adds() {
     let fixed = [[16, 845, 64], [16, 64, 845], [845, 16, 64], [16, 32, 1], [1, 700, 1], [70, 300, 131]];
     let packed =
         [[101, 1024, 147], [53, 200, 700], [1301, 33, 49], [97, 777, 290], [33, 900, 81], [407, 1, 230]];
+    let in_bands = [[3001, 37, 1], [1203, 100, 3], [3, 37, 3001], [1, 1000, 203]];
     let drawn =
         (0..150).map(|case| [40, 220, 150].map(|bound| 1 + (hash(case * 1000 + bound) % bound) as usize));
-    for (case, [m, k, n]) in fixed.into_iter().chain(packed).chain(drawn).enumerate() {
+    for (case, [m, k, n]) in fixed.into_iter().chain(packed).chain(in_bands).chain(drawn).enumerate() {
         check_product::<f32>(m, k, n);
         [check_product::<f64>, check_product::<i32>, check_product::<i64>][case % 3](m, k, n);
     }

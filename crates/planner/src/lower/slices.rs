@@ -218,11 +218,15 @@ impl Lowering<'_> {
         }
         let read = work[write].action.as_ref().and_then(Action::shard).map(Action::Read);
         let earlier = || order.iter().take_while(|&&at| at != write).map(|&at| &work[at]);
-        let old: Wires = earlier().filter(|it| it.action == read).flat_map(Work::outputs).collect();
-        let uses = earlier()
-            .filter(|it| it.place == work[write].place && it.inputs.iter().any(|it| old.contains(it)));
-        let done: Wires =
-            uses.filter_map(|it| it.outputs().next()).filter(|&it| !self.is_large(it)).collect();
+        let mut views: Wires = earlier().filter(|it| it.action == read).flat_map(Work::outputs).collect();
+        let mut done = Wires::new();
+        for user in earlier().filter(|it| it.place == work[write].place) {
+            if user.inputs.iter().any(|it| views.contains(it)) {
+                done.extend(user.outputs().next());
+                // A large output may be the old value itself, in another shape.
+                views.extend(user.outputs().filter(|&it| self.is_large(it)));
+            }
+        }
         self.net.work[write].after.extend(done);
     }
 }

@@ -100,7 +100,9 @@ impl Terms<'_> {
             true => Tensor::scratch(unsummed[0][0].dtype(), &[0])?,
             false => kernels::concat(&sums, 0)?,
         });
-        outputs.extend(join(&unsummed, axes)?);
+        for terms in join(&unsummed, axes)? {
+            outputs.push(detached(terms)?);
+        }
         Ok(outputs)
     }
 
@@ -140,6 +142,11 @@ impl Terms<'_> {
         })?;
         Ok(stack.pop().expect("the tree has a root"))
     }
+}
+
+/// A part outlives its instruction. As a view it would hold the whole shard, which a write could then not change in place.
+fn detached(mut x: Tensor) -> Result<Tensor> {
+    x.make_exclusive().map(|()| x)
 }
 
 /// Concatenates runs of terms, operand by operand.
@@ -224,7 +231,7 @@ impl<'a> Group<'a> {
 
 /// The part's last tensor has no elements, and only tells the merge the lengths of the other axes.
 pub(super) fn reduce_part(reduce: &Reduce, along: &ShardedAxis, shard: u32, x: &Tensor) -> Result<Outputs> {
-    let (group, outline) = (Group::new(reduce, along, x.shape()), cut(x, along.axis, 0..0)?);
+    let (group, outline) = (Group::new(reduce, along, x.shape()), detached(cut(x, along.axis, 0..0)?)?);
     if x.is_empty() {
         return Ok(vec![outline; 3].into());
     }
@@ -243,7 +250,7 @@ pub(super) fn reduce_in_slices(
     slice_rows: usize,
     make: impl Fn(Range<usize>) -> Result<Tensor>,
 ) -> Result<Outputs> {
-    let outline = make(0..0)?;
+    let outline = detached(make(0..0)?)?;
     let group = Group::new(reduce, along, outline.shape());
     let width = group.terms.width;
     let take = |terms: &Range<usize>| {

@@ -19,6 +19,8 @@ use crate::{Result, Tensor};
 const TRANSPOSE_COST: usize = 12;
 /// A flipped product is made about this much at a time, and transposed while it is in the first-level cache.
 const FLIPPED_ELEMENTS: usize = 1024;
+/// A large factor that has to be transposed is taken about this much at a time, so that its copy stays in the cache.
+const TRANSPOSED_ELEMENTS: usize = 16 << 10;
 /// A product with fewer rows than this uses each element of its right factor too seldom to pay for packing it.
 const LEAST_PACKED_ROWS: usize = 32;
 /// A product with fewer elements than this in its three matrices stays in the second-level cache, and gains nothing from packing.
@@ -206,6 +208,27 @@ impl<T: Number> Tiles<T> {
         if self.cost(a, b) <= flipped_cost {
             return self.directly(output, a, b);
         }
+        let height = self.columns_at_once(a.transposed());
+        for (output, top) in output.chunks_mut(height * columns).zip((0..).step_by(height)) {
+            if top > 0 {
+                cancel::check();
+            }
+            self.flipped(output, a.some_rows(top..rows.min(top + height)), b)?;
+        }
+        Ok(())
+    }
+
+    /// How many columns of a right factor are taken together. One that has to be transposed may be a whole table.
+    fn columns_at_once(&self, x: Matrix<'_, T>) -> usize {
+        let [rows, columns] = x.shape();
+        if x.has_dense_rows() || rows * columns <= LEAST_PACKED_ELEMENTS {
+            return columns;
+        }
+        (TRANSPOSED_ELEMENTS / rows).next_multiple_of(4 * self.width)
+    }
+
+    fn flipped(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
+        let ([rows, _], [_, columns]) = (a.shape(), b.shape());
         let (left, right) = (b.transposed(), a.transposed());
         let dense = self.densified(right)?;
         let right = dense.as_ref().map_or(right, Matrix::of);
@@ -255,6 +278,20 @@ impl<T: Number> Tiles<T> {
     }
 
     fn directly(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
+        let ([rows, _], [_, columns], width) = (a.shape(), b.shape(), self.columns_at_once(b));
+        if width < columns {
+            let mut band = Tensor::scratch(T::DTYPE, &[rows, width])?;
+            for left in (0..columns).step_by(width) {
+                cancel::check();
+                let span = left..columns.min(left + width);
+                let band = &mut band.values_mut()[..rows * span.len()];
+                self.directly(band, a, b.some_columns(span.clone()))?;
+                for (row, piece) in output.chunks_exact_mut(columns).zip(band.chunks_exact(span.len())) {
+                    row[span.clone()].copy_from_slice(piece);
+                }
+            }
+            return Ok(());
+        }
         let dense = self.densified(b)?;
         // SAFETY: `Isa::current` names only sets that the processor has.
         unsafe { (self.product)(output, a, dense.as_ref().map_or(b, Matrix::of)) };
