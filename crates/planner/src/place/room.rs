@@ -20,6 +20,8 @@ pub(super) struct Room<'a> {
     pub rng: Option<Rng>,
     /// Whether each is on a slow machine, or too small for the batch.
     is_last_resort: Vec<bool>,
+    /// Whether each is a parameter task of a machine that stalls too much.
+    is_shunned: Vec<bool>,
     /// That of each one's machine.
     pub unsteadiness: Vec<f64>,
     positions: FxHashMap<TaskId, usize>,
@@ -34,6 +36,7 @@ impl<'a> Room<'a> {
             busy: vec![0.0; tasks.len()],
             rng,
             is_last_resort: vec![false; tasks.len()],
+            is_shunned: vec![false; tasks.len()],
             unsteadiness: vec![0.0; tasks.len()],
             positions: tasks.iter().enumerate().map(|(position, task)| (task.id, position)).collect(),
         }
@@ -41,7 +44,12 @@ impl<'a> Room<'a> {
 
     /// Makes the tasks of slow machines, and those that are too small, a last resort.
     pub fn avoid(&mut self, costs: &Costs) {
-        let is_avoided = |id: TaskId| costs.lag(id.machine) > 0.0 || costs.cramped.contains(&id);
+        self.avoid_beyond(costs, 0.0);
+    }
+
+    /// The same, but a machine that lags by no more than so many seconds is not slow.
+    pub fn avoid_beyond(&mut self, costs: &Costs, lag: f64) {
+        let is_avoided = |id: TaskId| costs.lag(id.machine) > lag || costs.cramped.contains(&id);
         self.is_last_resort = self.cluster.tasks.iter().map(|task| is_avoided(task.id)).collect();
         self.unsteadiness =
             self.cluster.tasks.iter().map(|task| costs.unsteadiness(task.id.machine)).collect();
@@ -49,8 +57,8 @@ impl<'a> Room<'a> {
 
     /// Makes these machines' parameter tasks a last resort too.
     pub fn shun_holders(&mut self, machines: &BTreeSet<MachineId>) {
-        for (task, is_last_resort) in self.cluster.tasks.iter().zip(&mut self.is_last_resort) {
-            *is_last_resort |= task.spec.kind == TaskKind::Parameter && machines.contains(&task.id.machine);
+        for (task, is_shunned) in self.cluster.tasks.iter().zip(&mut self.is_shunned) {
+            *is_shunned = task.spec.kind == TaskKind::Parameter && machines.contains(&task.id.machine);
         }
     }
 
@@ -85,7 +93,7 @@ impl<'a> Room<'a> {
         stepwise_tensor::cancel::check();
         let tasks = &self.cluster.tasks;
         let tier = |task: usize| match allowed.is_named {
-            _ if self.is_last_resort[task] => 4,
+            _ if self.is_last_resort[task] || self.is_shunned[task] => 4,
             true => 0,
             false => {
                 2 * u8::from(kind.is_some_and(|kind| kind != tasks[task].spec.kind))

@@ -3,7 +3,7 @@
 use stepwise_graph::ops::{Arange, BinaryOp, Cast, Gather, ReduceOp, Repeat, SegmentSum, UnaryOp, Widen};
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Context, Gradient, Initializer, Op, Sharding, Step, UpdateKind, Value, VariableRef};
-use stepwise_planner::{Cluster, Plan};
+use stepwise_planner::{Cluster, Costs, Plan};
 use stepwise_program::{Action, MachineId, Place, Placer};
 use stepwise_tensor::{DType, Tensor, kernels};
 
@@ -13,6 +13,7 @@ use crate::patch::Planned;
 use crate::pipeline::Pipeline;
 use crate::random_graph::Rng;
 use crate::runner::Runner;
+use crate::shape::between_hosts;
 use crate::sketch::Sketch;
 use crate::validate::programs;
 use crate::{cluster, plan, plan_with};
@@ -319,4 +320,14 @@ fn each_part_of_a_table_has_a_machine_even_if_memory_is_short() {
     let (plan, homes) = plan(&model.step(), &cluster(8, 8, 2));
     assert_eq!(Vec::from_iter(homes.iter().flatten().map(|home| home.machine.0)), [0, 0, 1, 1, 2, 2, 3, 3]);
     assert!(places_of(&plan, "pool rows").iter().all(|place| place.machine().0 < 4));
+}
+
+#[test]
+fn busy_tables_avoid_slow_machines_only_if_the_lag_is_longer_than_their_transfers() {
+    let step = Model { tables: 3, bags: [16_384, 20], ..Model::LONG_BAGS }.step();
+    for (lag, expected) in [(0.03, [0, 1, 2]), (3.0, [2; 3])] {
+        let costs = Costs { lags: [0, 1].map(|id| (MachineId(id), lag)).into(), ..between_hosts() };
+        let (_, homes) = plan_with(&step, &cluster(6, 8, 2), Placer::Cost, &costs).unwrap();
+        assert_eq!(Vec::from_iter(homes.iter().map(|homes| homes[0].machine.0)), expected);
+    }
 }
