@@ -1,7 +1,6 @@
 //! Expands replicas and shards: from placed nodes to placed instructions.
 
 mod along_shards;
-mod assistants;
 mod bags;
 mod delegate;
 mod exchange;
@@ -74,9 +73,7 @@ pub(crate) fn lower(
         found_keys: FxHashMap::default(),
         writes: Writes::new(flow),
         owners: Owners::default(),
-        assistants: FxHashMap::default(),
     };
-    lowering.assistants = lowering.choose_assistants();
     // Owners must have the ids of all of a table's lookups before they can serve any.
     let has_owners = form != ExchangeForm::Direct;
     let nodes = flow.nodes().map(|(id, _)| id);
@@ -134,7 +131,6 @@ struct Lowering<'a> {
     found_keys: FxHashMap<(stepwise_graph::VariableRef, WireId), keys::Found>,
     writes: Writes,
     owners: Owners,
-    assistants: FxHashMap<NodeId, Arc<[TaskId]>>,
 }
 
 impl Lowering<'_> {
@@ -196,10 +192,7 @@ impl Lowering<'_> {
                     self.net.wire(measured).place
                 }
             }],
-            Layout::Replicated => {
-                let tasks = self.assistants.get(&id).cloned().unwrap_or_else(|| self.spread());
-                tasks.iter().copied().map(Place::Task).collect()
-            }
+            Layout::Replicated => self.spread().iter().copied().map(Place::Task).collect(),
             Layout::ByShard(key) => self.homes(flow.keyed_variable(key)).collect(),
             Layout::Sharded { .. } => unreachable!("it has a distribution"),
         };
