@@ -16,6 +16,7 @@ import torch
 import stepwise as sw
 from stepwise._graph.origin import graph_error
 from stepwise._graph.trees import Fields
+from stepwise.torch._capture.bags import offsets_of
 from stepwise.torch._weights import dtype_name
 
 
@@ -205,21 +206,11 @@ def bags_in(structure: Any) -> list[tuple[Slot, ...]]:
     return [bag for item in items for bag in bags_in(item)] if isinstance(items, list | tuple) else []
 
 
-@torch.library.custom_op("stepwise::offsets", mutates_args=())
-def _offsets(lengths: torch.Tensor) -> torch.Tensor:
-    """As one operation, since the exporter takes long to find the shape of a `cumsum`, for each feature."""
-    return torch.nn.functional.pad(lengths.cumsum(0), (1, 0))
-
-
-_offsets.register_fake(lambda lengths: lengths.new_empty(lengths.size(0) + 1, dtype=torch.int64))
-
-
 def _jagged(structure: Jagged, bags: Sequence[Sequence[torch.Tensor]]) -> Any:
     from torchrec import JaggedTensor
 
     def one(values: torch.Tensor, lengths: torch.Tensor, weights: torch.Tensor | None = None) -> Any:
-        offsets = _offsets(lengths).to(values.dtype if not values.is_floating_point() else torch.int64)
-        return JaggedTensor(values, weights, lengths, offsets)
+        return JaggedTensor(values, weights, lengths, offsets_of(lengths, values.dtype == torch.int32))
 
     if structure.keys is None:
         return one(*bags[0])

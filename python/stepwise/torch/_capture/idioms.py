@@ -16,6 +16,7 @@ from torch._subclasses import FakeTensor
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
+from stepwise.torch._capture.bags import embedding_bag
 from stepwise.torch._capture.convert import is_torchs_own
 from stepwise.torch._capture.frames import find_caller, required_truth
 
@@ -83,6 +84,8 @@ class Idioms(TorchFunctionMode):
             raise NotImplementedError("assigning to .data has no translation")
         if function in (torch.take_along_dim, torch.Tensor.take_along_dim):
             function = _take_along_dim
+        if function is torch.nn.functional.embedding_bag:
+            function = embedding_bag
         if function in (torch.linspace, torch.logspace):
             function = functools.partial(_spaced, function)
         if function is torch.Tensor.register_hook:

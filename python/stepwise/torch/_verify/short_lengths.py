@@ -12,7 +12,6 @@ from __future__ import annotations
 
 import contextlib
 import contextvars
-import functools
 import itertools
 import math
 import re
@@ -134,13 +133,13 @@ def _fixed_specs(program: Program, specs: Sequence[Spec], lengths: Mapping[str, 
 
 def _is_misjudged(call: TracedCall, lengths: Mapping[str, int]) -> bool:
     """Whether the exporter's account of a call may be untrue for these lengths."""
-
-    # A join of all features' ids is tried for each feature, and its arguments may as well be one tensor.
-    empty = functools.cache(torch.empty) if call.function is torch.cat else torch.empty
+    # A join of vectors has the sum of their lengths. That of all features' ids would be tried for each.
+    if call.function is torch.cat and len(call.shapes[0]) == 1:
+        return False
 
     def made(x: Any) -> Any:
         if isinstance(x, Shaped):
-            return empty(tuple(map(made, x.shape)), dtype=x.dtype, device="cpu")
+            return torch.empty(tuple(map(made, x.shape)), dtype=x.dtype, device="cpu")
         if not isinstance(x, torch.SymInt | torch.SymFloat):
             return x
         # A length that depends on the data may be anything.

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from typing import Any
+
 import stepwise as sw
 from stepwise._graph.tensor import transferred
 from stepwise.torch._translate.rules.indexing import first_greatest
@@ -19,6 +21,7 @@ TABLE_OPERATIONS = (
     "aten.embedding.default",
     "aten._embedding_bag.default",
     "aten._embedding_bag_forward_only.default",
+    "stepwise.pooled.default",
 )
 """The operations whose first argument is a table."""
 
@@ -71,3 +74,8 @@ def embedding_bag(
         return [sw.pad(rows.ravel(), [(0, 1)])[winners].reshape(count, width)]
     sums = transferred(sw.segment_sum(rows if weights is None else rows * weights[:, None], bags, count))
     return [sums if mode == _SUM else sums / lengths.clip(1).astype(sums.dtype)[:, None]]
+
+
+@rule("stepwise::pooled")
+def pooled(*arguments: Any) -> Tensor:
+    return embedding_bag(*arguments)[0]

@@ -10,8 +10,8 @@ from stepwise.torch._translate.rules.table import Length, Tensor, Unsupported, a
 
 
 @rule("stepwise::offsets")
-def offsets_of_an_input(lengths: Tensor) -> Tensor:
-    return pad(sw.cumsum(lengths.astype("int64"), 0), [1, 0], 0.0)
+def offsets_of_an_input(lengths: Tensor, is_int32: bool) -> Tensor:
+    return pad(sw.cumsum(lengths.astype("int64"), 0), [1, 0], 0.0).astype("int32" if is_int32 else "int64")
 
 
 @rule("fbgemm::asynchronous_complete_cumsum")
