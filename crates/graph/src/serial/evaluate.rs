@@ -8,9 +8,9 @@ use stepwise_tensor::{Result, Tensor, TensorError};
 
 use super::update::Update;
 use super::value::VariableValue;
-use super::{BatchReader, keys, rows, sums};
+use super::{BatchReader, elementwise, keys, rows, sums};
 use crate::ops::{Execution, Outputs};
-use crate::{GraphError, Node, Op, Pure, Step, UpdateKind, Value, VariableRef};
+use crate::{GraphError, Node, NodeId, Op, Pure, Step, UpdateKind, Value, VariableRef};
 
 /// A value in each of its replicas. An unreplicated value has one tensor.
 type Replicas = Vec<Tensor>;
@@ -34,9 +34,14 @@ pub(super) fn evaluate(
         if matches!(node.op, Op::Read(_)) && live.held(id.into()).uses_left == 0 {
             continue;
         }
-        let inputs = node.inputs.iter().map(|&input| live.take(input)).collect();
-        let outputs = run(node, takes_slots, inputs, variables, &mut updates, stop, reader)
-            .map_err(|error| step.graph.blame(id, error))?;
+        let inputs: Vec<_> = node.inputs.iter().map(|&input| live.take(input)).collect();
+        let outputs = match &node.op {
+            Op::Pure(product @ Pure::Matmul(_)) if live.is_only_summed(node, id) => {
+                sum_as_made(node, product, &inputs)
+            }
+            _ => run(node, takes_slots, inputs, variables, &mut updates, stop, reader),
+        };
+        let outputs = outputs.map_err(|error| step.graph.blame(id, error))?;
         for (output, tensors) in outputs.into_iter().enumerate() {
             live.put(Value { node: id, output: output as u16 }, tensors);
         }
@@ -59,6 +64,11 @@ fn run(
         }
         Op::Pure(ref pure) if pure.loops() => {
             in_each_replica(node, inputs, |arguments| run_loop(pure, arguments, stop))?
+        }
+        Op::Pure(ref pure @ (Pure::Unary(_) | Pure::Binary(_) | Pure::Select(_)))
+            if node.replicas.is_none() =>
+        {
+            vec![vec![elementwise::evaluate(pure, inputs.into_iter().flatten().collect())?]]
         }
         Op::Pure(ref pure) => in_each_replica(node, inputs, |arguments| pure.eval(arguments))?,
         Op::Input { .. } => Vec::new(),
@@ -103,6 +113,15 @@ fn run(
     })
 }
 
+/// The sum of a product over its replicas, which never all exist at once. Its [`Op::ReplicaSum`] then has only this one term.
+fn sum_as_made(node: &Node, product: &Pure, inputs: &[Replicas]) -> Result<Vec<Replicas>> {
+    let term = |replica: usize| {
+        let mut arguments = Vec::from_iter(inputs.iter().map(|input| input[replica % input.len()].clone()));
+        Ok(product.eval(&mut arguments)?.remove(0))
+    };
+    Ok(vec![vec![sums::sum_made(0..node.replicas.unwrap_or(1) as usize, &term)?]])
+}
+
 fn run_loop(op: &Pure, inputs: &[Tensor], stop: &AtomicBool) -> Result<Outputs> {
     let mut execution = Execution::new(op.clone(), inputs.to_vec());
     while !stop.load(Ordering::Relaxed) {
@@ -143,6 +162,7 @@ struct Live(Vec<SmallVec<[Held; 1]>>);
 #[derive(Clone, Default)]
 struct Held {
     uses_left: usize,
+    is_summed: bool,
     tensors: Replicas,
 }
 
@@ -154,7 +174,16 @@ impl Live {
         for &value in nodes.iter().flat_map(|node| &node.inputs).chain(&step.fetches) {
             live.held(value).uses_left += 1;
         }
+        for sum in nodes.iter().filter(|node| matches!(node.op, Op::ReplicaSum)) {
+            live.held(sum.inputs[0]).is_summed = true;
+        }
         live
+    }
+
+    /// Whether a node's result has one shape in all its replicas, and its one use is their sum.
+    fn is_only_summed(&mut self, node: &Node, id: NodeId) -> bool {
+        let held = self.held(id.into());
+        held.is_summed && held.uses_left == 1 && node.outputs[0].dims.iter().all(|dim| dim.known().is_some())
     }
 
     fn held(&mut self, value: Value) -> &mut Held {

@@ -2,6 +2,7 @@
 //! bit. It shares the kernels of [`crate::Pure`] with the cluster and nothing else: it knows no shards,
 //! tasks or routes. It uses threads only where the result cannot depend on them.
 
+mod elementwise;
 mod evaluate;
 mod keys;
 mod rows;

@@ -1,6 +1,9 @@
 //! Sums across replicas, in the order that the graph fixes.
 
+use std::ops::Range;
+
 use rayon::prelude::*;
+use smallvec::SmallVec;
 use stepwise_tensor::{Result, Tensor};
 
 pub(super) use stepwise_tensor::sum::add_bytes as add;
@@ -24,6 +27,20 @@ fn sum_into_first(terms: &mut [Tensor]) {
     }
 }
 
+/// The same sum, of terms of one shape that are made as they are needed.
+pub(super) fn sum_made(
+    replicas: Range<usize>,
+    term: &(impl Fn(usize) -> Result<Tensor> + Sync),
+) -> Result<Tensor> {
+    if replicas.len() == 1 {
+        return term(replicas.start);
+    }
+    let middle = replicas.start + replicas.len().next_power_of_two() / 2;
+    let (left, right) =
+        rayon::join(|| sum_made(replicas.start..middle, term), || sum_made(middle..replicas.end, term));
+    sum_replicas(vec![left?, right?])
+}
+
 /// One row of one replica's values. The order of the fields is the order of the sum.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Term {
@@ -39,18 +56,20 @@ pub(super) fn sum_rows(
     values: &[Tensor],
     are_slots: bool,
 ) -> Result<(Tensor, Tensor)> {
-    let (table, mut terms) = (TableType { dtype: table.dtype.widened(), ..table }, Vec::new());
-    for (replica, (ids, values)) in ids.iter().zip(values).enumerate() {
+    let table = TableType { dtype: table.dtype.widened(), ..table };
+    let check = |(ids, values)| {
         rows::check_values(table, ids, values)?;
-        let positions = rows::positions(table, ids, are_slots)?
-            .into_iter()
-            .enumerate()
-            .filter(|&(_, row)| row != rows::NOWHERE);
+        rows::positions(table, ids, are_slots)
+    };
+    let positions: Vec<_> = ids.par_iter().zip(values).map(check).collect();
+    let mut terms = Vec::with_capacity(ids.iter().map(Tensor::len).sum());
+    for (replica, positions) in positions.into_iter().enumerate() {
+        let positions = positions?.into_iter().enumerate().filter(|&(_, row)| row != rows::NOWHERE);
         terms.extend(positions.map(|(position, row)| Term { row, replica, position }));
     }
     terms.par_sort_unstable();
-    let groups: Vec<&[Term]> = terms.chunk_by(|a, b| a.row == b.row).collect();
-    let distinct: Vec<i64> = groups.iter().map(|group| group[0].row as i64).collect();
+    let groups: Vec<&[Term]> = terms.par_chunk_by(|a, b| a.row == b.row).collect();
+    let distinct: Vec<i64> = groups.par_iter().map(|group| group[0].row as i64).collect();
     let mut sums = Tensor::scratch(table.dtype, &[&[groups.len()], table.row_shape()].concat())?;
     let rows = sums.bytes_mut().par_chunks_mut(table.row_bytes().max(1));
     rows.zip(groups).for_each(|(sum, group)| sum_terms(group, values, sum));
@@ -69,7 +88,7 @@ fn sum_terms(terms: &[Term], values: &[Tensor], sum: &mut [u8]) {
         // The smallest subtree that holds both ends forks at the highest bit in which they differ.
         let fork = 1 << (first ^ last).ilog2();
         let (left, right) = terms.split_at(terms.partition_point(|term| term.replica & fork == 0));
-        let mut words = vec![0u64; width.div_ceil(8)];
+        let mut words = SmallVec::<[u64; 64]>::from_elem(0, width.div_ceil(8));
         let right_sum = &mut bytemuck::cast_slice_mut(&mut words)[..width];
         sum_terms(left, values, sum);
         sum_terms(right, values, right_sum);

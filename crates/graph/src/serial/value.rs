@@ -14,6 +14,8 @@ use crate::{Initializer, Variable, blank};
 const LARGEST_DENSE_BYTES: usize = 64 << 20;
 /// Written rows are divided into this many buckets, which threads update independently.
 const BUCKETS: usize = 64;
+/// A thread reads this many rows at a time.
+const ROWS_AT_ONCE: usize = 1024;
 
 /// A clone is a snapshot. It shares memory with the original until one of them is written.
 #[derive(Clone)]
@@ -66,28 +68,45 @@ impl VariableValue {
     /// The ascending ids and the values of the rows that are not blank.
     pub(super) fn list_rows(&self) -> Result<[Tensor; 2]> {
         let table_type = self.table_type();
+        let width = table_type.row_bytes();
+        let is_listed = |row: &[u8]| !blank::is_blank(table_type.dtype, row);
         let mut positions: Vec<usize> = match self {
             Self::Sparse(table) if table.initial.init.is_blank() => {
-                table.buckets.iter().flat_map(|bucket| bucket.offsets.keys().copied()).collect()
+                let stored = table.buckets.par_iter().flat_map_iter(|bucket| bucket.rows(width));
+                stored.filter(|(_, row)| is_listed(row)).map(|(position, _)| position).collect()
             }
-            _ => (0..table_type.shape[0]).collect(),
+            _ => {
+                let mut row = vec![0; width];
+                let is_listed = |&position: &usize| {
+                    self.read_rows(&[position], &mut row);
+                    is_listed(&row)
+                };
+                (0..table_type.shape[0]).filter(is_listed).collect()
+            }
         };
-        let mut row = vec![0; table_type.row_bytes()];
-        positions.retain(|&position| {
-            self.read_row(position, &mut row);
-            !blank::is_blank(table_type.dtype, &row)
-        });
-        positions.sort_unstable();
+        positions.par_sort_unstable();
         let ids = Vec::from_iter(positions.into_iter().map(|position| position as i64));
         let ids = Tensor::from_slice(&[ids.len()], &ids)?;
         self.gather(&ids, false).map(|rows| [ids, rows])
     }
 
-    fn read_row(&self, position: usize, row: &mut [u8]) {
-        match self {
-            _ if position == rows::NOWHERE => row.fill(0),
-            Self::Dense(tensor) => row.copy_from_slice(&tensor.bytes()[position * row.len()..][..row.len()]),
-            Self::Sparse(table) => table.read_row(position, row),
+    /// Finding all the rows before copying any lets the cache misses of each pass overlap.
+    fn read_rows(&self, positions: &[usize], rows: &mut [u8]) {
+        let width = rows.len() / positions.len();
+        let find = |&position: &usize| match self {
+            _ if position == rows::NOWHERE => None,
+            Self::Dense(tensor) => Some(&tensor.bytes()[position * width..][..width]),
+            Self::Sparse(table) => table.stored_row(position, width),
+        };
+        let found = Vec::from_iter(positions.iter().map(find));
+        for ((row, &position), found) in rows.chunks_exact_mut(width.max(1)).zip(positions).zip(found) {
+            match (found, self) {
+                (Some(stored), _) => row.copy_from_slice(stored),
+                (None, Self::Sparse(table)) if position != rows::NOWHERE => {
+                    row.copy_from_slice(table.initial.row(position).bytes())
+                }
+                (None, _) => row.fill(0),
+            }
         }
     }
 
@@ -97,9 +116,10 @@ impl VariableValue {
         stepwise_tensor::ensure!(!table_type.shape.is_empty(), "a scalar has no rows");
         let (positions, width) = (rows::positions(table_type, ids, are_slots)?, table_type.row_bytes());
         let mut rows = Tensor::scratch(table_type.dtype, &[ids.shape(), table_type.row_shape()].concat())?;
-        for (row, position) in rows.bytes_mut().chunks_exact_mut(width.max(1)).zip(positions) {
-            self.read_row(position, row);
-        }
+        let chunks = rows.bytes_mut().par_chunks_mut(ROWS_AT_ONCE.saturating_mul(width.max(1)));
+        chunks
+            .zip(positions.par_chunks(ROWS_AT_ONCE))
+            .for_each(|(rows, positions)| self.read_rows(positions, rows));
         Ok(rows)
     }
 
@@ -159,6 +179,11 @@ impl Bucket {
         &bytemuck::cast_slice(&self.words[offset..])[..width]
     }
 
+    /// Each row with its position, in no order.
+    fn rows(&self, width: usize) -> impl Iterator<Item = (usize, &[u8])> {
+        self.offsets.iter().map(move |(&position, &offset)| (position, self.row(offset, width)))
+    }
+
     /// Stores the row first, if this is its first write.
     fn row_mut(&mut self, position: usize, width: usize, initial: &InitialRows) -> &mut [u8] {
         let end = self.words.len();
@@ -184,12 +209,9 @@ impl SparseTable {
         TableType { dtype: self.initial.dtype, shape: &self.initial.shape }
     }
 
-    fn read_row(&self, position: usize, row: &mut [u8]) {
+    fn stored_row(&self, position: usize, width: usize) -> Option<&[u8]> {
         let bucket = &self.buckets[position % BUCKETS];
-        match bucket.offsets.get(&position) {
-            Some(&offset) => row.copy_from_slice(bucket.row(offset, row.len())),
-            None => row.copy_from_slice(self.initial.row(position).bytes()),
-        }
+        bucket.offsets.get(&position).map(|&offset| bucket.row(offset, width))
     }
 
     fn scatter<'a>(
@@ -214,10 +236,8 @@ impl SparseTable {
         let InitialRows { dtype, shape, init } = &self.initial;
         let (mut whole, width) = (initial_tensor(*dtype, shape, init)?, self.table_type().row_bytes());
         let table = whole.bytes_mut();
-        for bucket in &self.buckets {
-            for (&position, &offset) in &bucket.offsets {
-                table[position * width..][..width].copy_from_slice(bucket.row(offset, width));
-            }
+        for (position, row) in self.buckets.iter().flat_map(|bucket| bucket.rows(width)) {
+            table[position * width..][..width].copy_from_slice(row);
         }
         Ok(whole)
     }
