@@ -17,6 +17,7 @@ from stepwise.bench.training import Record
 LOSS_WINDOW = 100
 TIMELINE_SECONDS = 5
 SLOW_STEPS_SHOWN = 10
+PAUSES_SHOWN = 8
 
 
 class Meter:
@@ -68,6 +69,7 @@ def speed(record: Record, opened: float) -> dict[str, Any]:
         "p50_ms": round(p50, 2),
         "p99_ms": round(p99, 2),
         "longest_pause_s": round(np.diff(times).max(initial=0.0), 3),
+        "longest_pauses": _longest_pauses(times - record.began),
         "seconds_to_first_step": round(times[0] - opened, 3),
         "steps": steps,
         "seconds": round(seconds, 3),
@@ -76,6 +78,12 @@ def speed(record: Record, opened: float) -> dict[str, Any]:
         "step_ms": round(1000 * seconds / max(steps, 1), 3),
         "steps_each_5_s": np.bincount(((times - record.began) // TIMELINE_SECONDS).astype(int)).tolist(),
     }
+
+
+def _longest_pauses(times: np.ndarray) -> list[list[float]]:
+    """When each of the longest gaps between results began, and how long it was, in order of time."""
+    gaps = np.diff(times)
+    return [[round(times[at], 1), round(gaps[at], 3)] for at in np.sort(np.argsort(gaps)[-PAUSES_SHOWN:])]
 
 
 def examples_per_second(record: Record, examples: int) -> int | None:
