@@ -98,6 +98,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [4,800 tasks on 150 machines, with owners](owners-at-scale.md)
 - [Overlapping delayed steps](overlapping-delayed-steps.md)
 - [Even relays, and fewer and steadier machines](fewer-and-steadier-machines.md)
+- [Relays that stay put, and the shape of a plan for 1,000 machines](relays-that-stay-put.md)
 - [One policy for stragglers](one-straggler-policy.md)
 - [Many stragglers at once](many-stragglers.md)
 - [Remedies on trial: hand-overs, slow links and frozen tasks](remedies-on-trial.md)

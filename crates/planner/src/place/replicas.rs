@@ -126,9 +126,8 @@ fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Ve
         (1..=tasks.len() / MOST_BLOCKS_A_MACHINE).contains(&replicas.saturating_sub(tasks.len()));
     if has_a_few_over && tasks.iter().all(|&task| room.slowness(task) == room.slowness(tasks[0])) {
         // Some machines are away. The first few must not be given all their work.
-        let mut placed = Vec::from_iter(spread(room, tasks, tasks.len(), seconds).into_iter().map(Some));
-        placed.resize(replicas, None);
-        return fill_gaps(room, tasks, placed);
+        let placed = spread(room, tasks, tasks.len(), seconds);
+        return fill_gaps(room, tasks, with_even_gaps(room, &placed, replicas));
     }
     let entry = |task: usize, count: usize| {
         Reverse(((room.busy[task] + count as f64 * seconds * room.slowness(task)).to_bits(), task, count))
@@ -144,6 +143,21 @@ fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Ve
         chosen.chunk_by(|&a, &b| room.id(a).machine == room.id(b).machine).collect();
     machines.sort_by_key(|replicas| (Reverse(replicas.len().trailing_zeros()), Reverse(replicas.len())));
     machines.concat()
+}
+
+/// Makes room for more replicas, as if machines had been lost at even intervals. The last group of relays may be short, so it is spared.
+fn with_even_gaps(room: &Room, placed: &[usize], replicas: usize) -> Vec<Option<usize>> {
+    let (mut spaced, mut passed) = (Vec::with_capacity(replicas), 0);
+    for machine in placed.chunk_by(|&a, &b| room.id(a).machine == room.id(b).machine) {
+        spaced.extend(machine.iter().copied().map(Some));
+        passed += machine.len();
+        let is_due = spaced.len() + machine.len() / 2 < (passed * replicas).div_ceil(placed.len());
+        if is_due && spaced.len() - passed + machine.len() <= replicas - placed.len() {
+            spaced.extend(machine.iter().map(|_| None));
+        }
+    }
+    spaced.resize(replicas, None);
+    spaced
 }
 
 /// Leaves each replica where it was, if that is one of `tasks`. Those of a machine that has none go to the steadiest idle one like it.
@@ -167,25 +181,36 @@ fn respread(room: &Room, tasks: &[usize], before: &[TaskId], costs: &Costs) -> V
 
 /// Finds tasks for the replicas that have none. They go to idle tasks in order, so that a spare machine takes over a whole subtree.
 /// Failing that they go to several machines, since a step waits for its busiest. They go in blocks, because each block sends a
-/// partial sum of its own.
+/// partial sum of its own. And they go to the machines that are nearest in the tree of sums, which have the same relays.
 fn fill_gaps(room: &Room, tasks: &[usize], kept: Vec<Option<usize>>) -> Vec<usize> {
     let mut counts = vec![0u32; room.busy.len()];
     kept.iter().flatten().for_each(|&task| counts[task] += 1);
     let most_on_a_machine =
         tasks.chunk_by(|&a, &b| room.id(a).machine == room.id(b).machine).map(<[_]>::len).max().unwrap_or(0);
     let block = most_on_a_machine.div_ceil(MOST_BLOCKS_A_MACHINE).next_power_of_two();
+    let hosts =
+        kept.iter().enumerate().filter_map(|(replica, &task)| Some((room.id(task?).machine, replica)));
+    let positions = FxHashMap::from_iter(hosts);
     let mut ranks: FxHashMap<MachineId, usize> = FxHashMap::default();
     let entry = |&task: &usize| {
         let rank = ranks.entry(room.id(task).machine).or_default();
         *rank += 1;
         let turn = if counts[task] == 0 { 0 } else { rank.div_ceil(block) };
-        Reverse((counts[task], room.busy[task].to_bits(), turn, task))
+        let position = positions.get(&room.id(task).machine).filter(|_| counts[task] > 0);
+        ((counts[task], room.busy[task].to_bits(), turn), position.copied().unwrap_or(usize::MAX), task)
     };
-    let mut least_loaded: BinaryHeap<_> = tasks.iter().map(entry).collect();
-    let mut next = || {
-        let Reverse((count, busy, rank, task)) = least_loaded.pop().expect("there is a task");
-        least_loaded.push(Reverse((count + 1, busy, rank, task)));
+    let mut by_load: BTreeSet<_> = tasks.iter().map(entry).collect();
+    let mut nearest = |replica: usize| {
+        let (load @ (count, busy, turn), ..) = *by_load.first().expect("there is a task");
+        let here = (load, replica, 0);
+        let beside = by_load.range(..here).next_back().into_iter().chain(by_load.range(here..).next());
+        let (_, position, task) = *beside
+            .filter(|it| it.0 == load)
+            .min_by_key(|it| it.1 ^ replica)
+            .expect("the first is on one side");
+        by_load.remove(&(load, position, task));
+        by_load.insert(((count + 1, busy, turn), position, task));
         task
     };
-    kept.into_iter().map(|task| task.unwrap_or_else(&mut next)).collect()
+    kept.iter().enumerate().map(|(replica, task)| task.unwrap_or_else(|| nearest(replica))).collect()
 }

@@ -131,3 +131,46 @@ fn a_repair_among_owners_sends_hardly_more_than_the_plan_before_it() {
     let sent = |plan: &Plan| plan.machines.values().flat_map(|part| part.sent_bytes.values()).sum::<u64>();
     assert!(sent(&repaired) < sent(&plan) / 20 * 21, "{} bytes after {}", sent(&repaired), sent(&plan));
 }
+
+#[test]
+fn after_a_loss_among_hundreds_of_machines_relays_keep_their_links_and_stay_even() {
+    let (step, whole) = (Ranker { towers: 2000, shards: 400, ..Ranker::FULL }.step(), cluster(400, 2000, 5));
+    let (unsteady, mut left) = (|machine: usize| machine % 40 == 11, whole.clone());
+    left.tasks.retain(|task| task.id.machine.0 < 80 || task.id.machine.0 % 20 != 7);
+    let [before, after] = [7, 13].map(|period| {
+        let stolen = |machine| if unsteady(machine) { 0.3 } else { (machine % period) as f32 / 1000.0 };
+        Costs { stolen_shares: (0..480).map(stolen).collect(), ..between_hosts() }
+    });
+    let (first, homes) = plan_with(&step, &whole, Placer::Wide, &before).unwrap();
+    let request = Request {
+        step: &step,
+        cluster: &left,
+        homes: &Vec::from_iter(homes.into_iter().map(Some)),
+        standbys: &[],
+        placer: Placer::Wide,
+        costs: &after,
+        memory_limit: &Default::default(),
+    };
+    let (repaired, homes) = repair(&request, &first.precedent).unwrap();
+    validate(&repaired, &step, &left, &homes);
+    let searched = stepwise_planner::plan(&request).unwrap().0;
+
+    let links = |plan: &Plan| {
+        BTreeSet::from_iter(
+            plan.machines.iter().flat_map(|(&id, part)| part.peers.iter().map(move |&it| (id, it))),
+        )
+    };
+    let (old, new) = (links(&first).len(), links(&repaired).difference(&links(&first)).count());
+    assert!(5 * new < old, "{new} new links beside {old}");
+    for plan in [first, repaired, searched] {
+        let sends =
+            plan.machines.range(MachineId(80)..).map(|(id, part)| (part.sent_bytes.len(), id.index()));
+        let sends = Vec::from_iter(BTreeSet::from_iter(sends));
+        let (usual, most) = (sends[sends.len() * 3 / 4].0, sends[sends.len() - 1].0);
+        assert!(4 * most < 7 * usual, "one machine sends to {most} others, and a usual relay to {usual}");
+        assert!(
+            sends.iter().all(|&(peers, id)| !unsteady(id) || peers < usual),
+            "an unsteady machine relays"
+        );
+    }
+}
