@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shlex
 import signal
 import subprocess
 
@@ -62,10 +63,11 @@ def test_the_guide(tmp_path):
         for index, name in enumerate(HOSTS):
             on(name, commands("2. Install it"))
             # Real machines would each have ports of their own.
-            flags = (
-                f"STEPWISE_MASTER_FLAGS=--listen={name}:7400 STEPWISE_AGENT_FLAGS=--listen=0.0.0.0:741{index}"
-            )
-            on(name, f"printf '%s\\n' {flags} >/etc/stepwise/environment")
+            flags = [
+                f"STEPWISE_MASTER_FLAGS=--listen={name}:7400",
+                f'STEPWISE_AGENT_FLAGS="--listen=0.0.0.0:741{index} --upload-port=742{index}"',
+            ]
+            on(name, f"printf '%s\\n' {shlex.join(flags)} >/etc/stepwise/environment")
             on(name, commands("Without systemd"))
         assert re.search(r"verified +True", on("laptop", commands("4. Use it")))
 
