@@ -29,7 +29,7 @@ spec:
                 matchLabels: {app: stepwise, role: parameter}
       containers:
         - name: agent
-          image: stepwise:0.2.0
+          image: stepwise:0.3.0
           args:
             - agent
             - --config=/etc/stepwise/config/stepwise.toml
@@ -89,7 +89,7 @@ spec:
       securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
       containers:
         - name: agent
-          image: stepwise:0.2.0
+          image: stepwise:0.3.0
           args:
             - agent
             - --config=/etc/stepwise/config/stepwise.toml

@@ -40,7 +40,7 @@ spec:
                 matchLabels: {app: stepwise, role: master}
       containers:
         - name: master
-          image: stepwise:0.2.0
+          image: stepwise:0.3.0
           args:
             - master
             - --config=/etc/stepwise/config/stepwise.toml
