@@ -81,7 +81,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Agents run programs too](agents-run-programs.md)
 - [Lending tensors inside a machine](shared-memory.md)
 - [Bundling transfers](bundling-transfers.md)
-- [Placing single operations](placing-single-operations.md)
+- [Placing single operations](placing-single-operations.md), and [whether `irregular` has become slower](irregular-again.md)
 - [Rehearsing the chain](rehearsing-the-chain.md)
 - [Placing a step beside others, and one model that lost](placing-beside-others.md)
 - [Three jobs, written from the documents alone](three-jobs-from-the-documents.md)
