@@ -130,3 +130,29 @@ We guessed that SeaweedFS was compressing the parts, or disliked their size or t
 
 On 300 real machines a save of 25.7 GB took 68 s. The store was the bound: machines sent about 9 MB/s while their pace allowed 64, and the save went on for some 20 s after training had ended.
 Reading the pace found two faults all the same. A task's least rate halved once the first of its two shards was saved, and a save could be stretched to 48 s. It is now 24.
+
+## The store was not the bound
+
+That reading of the 68 s was wrong. Only 192 shards save at once, and each spread its own bytes over 8 s. The table and its optimizer's state had 1,600 shards, which is 8.3 turns, or 67 s, and four shards a machine at 2 MB/s each.
+No test had more than 192 shards on more than one host. An order now says how many turns its slot must serve, by the shard's share of all the bytes, and the task goes that many times as fast.
+
+These are from one parameter machine of 16 tasks and 1.6 GB on two cores of a busy box, with SeaweedFS on two others, at 30 steps a second. The processor time is what a save added to the calm rate, and is rough.
+
+| | Before | Now |
+|---|---|---|
+| Seconds for a save of 800 shards, one run each | 32.4 | 9.7 |
+| Of 32 shards: the first save (0.6 GB) and the second (0.9 GB), in two runs | 9.3, 10.1; 9.9, 14.7 | 9.1, 9.5; 9.2, 14.8 |
+| Their core-seconds | 1.7, 2.2; 0.7, 2.9 | 1.1, 2.5; 1.3, 2.6 |
+
+So a save takes 2 to 5% of such a machine's 30 s, and about 60,000 page faults. In a profile, a quarter of it was the kernel getting fresh pages, for parts' buffers, sockets and kept rows. The second save is half as large again as the first, for its compaction.
+
+Three more changes were timed only together, and **gained nothing that this box can show.** They are for the slowest of many machines.
+
+- A task keeps its parts' buffers. Each of a save's 128 fresh huge pages had held its task for about 2 ms, by the profile.
+- A part goes to S3 in even bursts. By calculation, 4 MB at once holds a link of 4 Gbit/s for 8 ms.
+- Large writes now honour `disable_system_certificates`. Each connection had read them afresh.
+
+## The shorter listing is gone
+
+It could acknowledge a save that could not be restored, where a smaller model's save would have mended the loss. Now every save lists all that it builds on. The price is 750 requests at 12 TB, however little has changed.
+A turn of the leader also stops at 16,384 parts of recipes.

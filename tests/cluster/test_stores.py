@@ -203,6 +203,16 @@ def test_a_workspace_in_s3_whose_manifest_is_missing_is_shown(seaweed):
         )
 
 
+def test_a_missing_bucket_is_not_taken_for_an_empty_one_nor_a_name_for_that_error(seaweed):
+    def complaint(store):
+        return subprocess.run([executable(), "store", "check", store], capture_output=True, text=True).stderr
+
+    assert "NoSuchBucket" in complaint(seaweed.url("empty", bucket="absent"))
+    assert complaint(seaweed.url("NoSuchBucket")) == complaint(seaweed.url("Other")).replace(
+        "Other", "NoSuchBucket"
+    )
+
+
 def test_a_frozen_s3_server_fails_only_the_save(seaweed):
     @contextlib.contextmanager
     def frozen():

@@ -14,12 +14,13 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
     BackoffConfig, ClientConfigKey, Error, ListResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
-    PutPayload, RetryConfig, UpdateVersion,
+    PutPayload, RetryConfig, RetryError, UpdateVersion,
 };
 use stepwise_tensor::Tensor;
 use url::Url;
 
 use crate::hedge::Hedge;
+use crate::pacing::WriteRate;
 use crate::progress::{PIECE_BYTES, Progress};
 use crate::skew;
 use crate::store::{Created, Fetched, Mode, buffer};
@@ -112,9 +113,9 @@ impl Bucket {
     /// Rule: a server is believed to have honoured that condition only once it has refused a write. So the first is made twice.
     pub(crate) async fn create(&self, name: &Path, contents: Vec<u8>) -> io::Result<Created> {
         let copy = (!self.honours_conditions.load(Relaxed)).then(|| contents.clone());
-        let created = self.put(name, contents, None, Mode::IfAbsent).await?;
+        let created = self.put(name, contents, None, Mode::IfAbsent, None).await?;
         if let (Created::New, Some(copy)) = (created, copy)
-            && self.put(name, copy, None, Mode::IfAbsent).await? == Created::New
+            && self.put(name, copy, None, Mode::IfAbsent, None).await? == Created::New
         {
             return Err(io::Error::other(
                 "the server ignores conditional writes (If-None-Match), without which two leaders could undo each other's saves. \
@@ -131,6 +132,7 @@ impl Bucket {
         head: Vec<u8>,
         body: Option<Tensor>,
         mode: Mode,
+        rate: Option<WriteRate>,
     ) -> io::Result<Created> {
         let body = body.map(|tensor| Bytes::from_owner(Contents(tensor)));
         let payload: PutPayload = [Bytes::from(head)].into_iter().chain(body).collect();
@@ -141,6 +143,9 @@ impl Bucket {
         let (mut options, progress) = (PutOptions::from(mode), Progress::default());
         if payload.content_length() > PIECE_BYTES {
             options.extensions.insert(progress.clone());
+        }
+        if let Some(rate) = rate {
+            options.extensions.insert(rate);
         }
         progress.watch(self.write(name, payload, options)).await.ok_or_else(no_answer)?
     }
@@ -288,9 +293,18 @@ fn no_answer() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, "the server does not answer")
 }
 
-/// A missing bucket has the same status as a missing object, and is told apart only by the reply's text.
+/// A missing bucket has the same status as a missing object, and is told apart only by the code in the reply's body.
 fn is_missing_object(error: &Error) -> bool {
-    matches!(error, Error::NotFound { .. }) && !error.to_string().contains("NoSuchBucket")
+    let Error::NotFound { source, .. } = error else { return false };
+    let body = source.downcast_ref().and_then(RetryError::body).unwrap_or_default();
+    !quick_xml::de::from_str(body).is_ok_and(|Refusal { code }| code == "NoSuchBucket")
+}
+
+/// The body of S3's answer to a request that has failed.
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Refusal {
+    code: String,
 }
 
 struct Contents(Tensor);

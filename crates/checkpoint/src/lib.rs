@@ -13,6 +13,7 @@ mod format;
 mod hedge;
 mod identity;
 mod manifests;
+mod pacing;
 mod peek;
 mod progress;
 mod selection;

@@ -17,6 +17,7 @@ use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpRequestBod
 use object_store::{ClientConfigKey as Key, ClientOptions};
 use tower::util::MapResponseLayer;
 
+use crate::pacing::{Pacer, WriteRate};
 use crate::send_queue::SendQueue;
 
 /// How long a request to the store may go without progress. It leaves time to tell a client within its bound.
@@ -128,6 +129,9 @@ impl Lane {
             .danger_accept_invalid_certs(is_on(Key::AllowInvalidCertificates))
             .user_agent(setting(Key::UserAgent).unwrap_or_else(|| "stepwise".into()));
         builder = if is_on(Key::Http2Only) { builder.http2_prior_knowledge() } else { builder.http1_only() };
+        if is_on(Key::NoSystemCertificates) {
+            builder = builder.tls_certs_only([]);
+        }
         if let Some(limit) = setting(Key::ConnectTimeout) {
             builder = builder.connect_timeout(duration(limit)?);
         }
@@ -169,7 +173,9 @@ impl Lane {
     }
 
     async fn send(&self, request: HttpRequest, attempt: Try) -> Result<HttpResponse, HttpError> {
-        let watched = |body| reqwest::Body::wrap(WatchedBody { body, rest: Bytes::new(), attempt });
+        let bytes = request.body().content_length();
+        let pacer = request.extensions().get::<WriteRate>().map(|&rate| Pacer::new(rate, bytes));
+        let watched = |body| reqwest::Body::wrap(WatchedBody { body, rest: Bytes::new(), attempt, pacer });
         let answer =
             self.client.execute(request.map(watched).try_into().map_err(failure)?).await.map_err(failure)?;
         let (status, headers) = (answer.status(), answer.headers().clone());
@@ -190,6 +196,7 @@ struct WatchedBody {
     /// What is left of the body's current frame.
     rest: Bytes,
     attempt: Try,
+    pacer: Option<Pacer>,
 }
 
 impl Body for WatchedBody {
@@ -207,6 +214,9 @@ impl Body for WatchedBody {
             self.rest = frame?.into_data().unwrap_or_default();
         }
         let length = self.rest.len().min(PIECE_BYTES);
+        if let Some(pacer) = &mut self.pacer {
+            ready!(pacer.poll_send(length, context));
+        }
         self.attempt.advance(length as u64);
         Poll::Ready(Some(Ok(Frame::data(self.rest.split_to(length)))))
     }

@@ -60,10 +60,6 @@ pub struct Settings {
     pub manifest_bytes: u64,
     /// A manifest lists at most this many parts itself, and refers to indexes for any others.
     pub most_inline_parts: usize,
-    /// Any save looks in the store for all the parts that it builds on, if they are no more than this.
-    pub most_listed_parts: usize,
-    /// It looks for this many more for each part that it has written, which takes two requests. If that is not all, it looks only for its own.
-    pub listed_parts_a_part: usize,
     /// How many tombstones of dropped workspaces the store may have, before one range tombstone takes their place.
     pub most_tombstones: usize,
     /// The most shards that work on one save or read at once, and the most tasks that load a workspace's shards from the
@@ -103,8 +99,6 @@ impl Default for Settings {
             loops_kept: 7,
             manifest_bytes: 512 << 20,
             most_inline_parts: 4096,
-            most_listed_parts: 32_768,
-            listed_parts_a_part: 2000,
             most_tombstones: 128,
             chores_at_once: 192,
             least_compaction_bytes: 16 << 10,

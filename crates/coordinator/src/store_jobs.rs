@@ -5,7 +5,6 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::format::{Decoded, Flaw, Manifest, encode_index, is_manifest};
-use stepwise_ledger::manifest::{history_of, parts_of_save};
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::part_lists::PartList;
 use stepwise_ledger::workspace::Metadata;
@@ -103,15 +102,11 @@ pub struct Comparison {
 /// The files without which a save could not be restored.
 #[derive(Debug, PartialEq)]
 pub struct Needs {
-    /// The workspace's folder.
-    pub(crate) folder: String,
     /// The checkpoint, with only its own layers.
     pub(crate) written: Arc<SavedState>,
     pub(crate) base: Option<Arc<SavedState>>,
     /// The paths of the history and the indexes.
     pub(crate) records: Vec<String>,
-    /// Whether it leaves out the parts that the save did not write itself.
-    pub(crate) trusts_older_parts: bool,
 }
 
 impl StoreJob {
@@ -163,18 +158,13 @@ impl StoreJob {
 
 impl Needs {
     fn paths(&self) -> Vec<String> {
-        let own = parts_of_save(&self.folder, self.written.serial);
-        let whole = self.written.stacked_on(self.base.as_ref().filter(|_| !self.trusts_older_parts));
+        let whole = self.written.stacked_on(self.base.as_ref());
         let parts = whole.needed_parts().map(|(_, part)| &part.path);
-        let parts = parts.filter(|path| !self.trusts_older_parts || path.starts_with(&own));
         parts.chain(&self.records).cloned().collect()
     }
 
     /// What to list.
     fn prefixes(&self) -> Vec<String> {
-        if self.trusts_older_parts {
-            return vec![parts_of_save(&self.folder, self.written.serial), history_of(&self.folder)];
-        }
         let paths = self.paths();
         let mut folders: Vec<_> = paths.iter().filter_map(|path| Some(&path[..=path.rfind('/')?])).collect();
         folders.sort();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 use stepwise_protocol::{Part, VariableId};
 
-use crate::catalog::{Declaration, SavedState, SavedVariable};
+use crate::catalog::{Declaration, SavedVariable};
 use crate::layers::Layer;
 use crate::workspace::Metadata;
 
@@ -45,16 +45,6 @@ impl SavedVariable {
     fn part_lists(&self) -> impl Iterator<Item = PartList> {
         let layers = self.layers.iter().cloned().map(PartList::Layer);
         [PartList::FirstValue(self.declaration.clone())].into_iter().chain(layers)
-    }
-}
-
-impl SavedState {
-    /// The most parts that it can need once it is [stacked](Self::stacked_on) on its parent.
-    pub fn part_count_over(&self, parent: Option<&Arc<Self>>) -> usize {
-        let older = self.variables.keys().filter_map(|id| parent?.variables.get(id));
-        let older = older.flat_map(|saved| saved.layers.iter()).map(|layer| layer.parts.len());
-        let own = self.variables.values().flat_map(SavedVariable::part_lists);
-        own.map(|list| list.parts().len()).chain(older).sum()
     }
 }
 

@@ -9,12 +9,16 @@
 
 use std::time::{Duration, Instant};
 
+use stepwise_worker::SaveBudget;
+
 use super::backoff::Backoff;
 
 /// How long saves are to take, unless even the least rate is quicker, or the store is slower, or steps suffer.
 const SPREAD_SECONDS: f64 = 8.0;
 /// The rate at which a machine's tasks save together, if spreading the save over [`SPREAD_SECONDS`] would be slower.
 const LEAST_BYTES_A_SECOND: f64 = 12e6;
+/// While steps run, a part is sent this many times as fast as it was copied. That leaves the store time to answer before the next is ready.
+const WRITE_SPEEDUP: f64 = 4.0;
 /// Each task starts late by a random share of one part, so that their parts do not reach the store together.
 const STAGGER_BYTES: usize = 4 << 20;
 /// However slowly it saves, a task starts no later than this.
@@ -62,12 +66,17 @@ impl Pace {
         self.stepped_at.is_some_and(|then| now - then < QUIET)
     }
 
+    /// The bytes a second at which to send a part, unless it may go at full speed.
+    pub(super) fn write_rate(&self) -> Option<f64> {
+        self.schedule.as_ref().map(|schedule| WRITE_SPEEDUP * self.backoff.limit(schedule.bytes_a_second))
+    }
+
     /// How long the next slice of a chore must still wait. `unsaved_bytes` is what saves have yet to copy, or 0 if
-    /// there is a chore that steps are waiting for. They have that `share` of their machine's budget.
+    /// there is a chore that steps are waiting for.
     pub(super) fn rest(
         &mut self,
         now: Instant,
-        (unsaved_bytes, share): (usize, f32),
+        (unsaved_bytes, budget): (usize, SaveBudget),
         has_steps: bool,
     ) -> Duration {
         if has_steps {
@@ -77,8 +86,10 @@ impl Pace {
             self.schedule = None;
             return Duration::ZERO;
         }
-        let share = f64::from(share).min(1.0);
-        let rate = (unsaved_bytes as f64 / SPREAD_SECONDS).max(share * LEAST_BYTES_A_SECOND);
+        // Shards that take turns have the rates of those that wait, so that the whole save is no longer for having many.
+        let turns = 1.0 + f64::from(budget.other_turns);
+        let share = (turns * f64::from(budget.share_of_machine)).min(1.0);
+        let rate = (turns * unsaved_bytes as f64 / SPREAD_SECONDS).max(share * LEAST_BYTES_A_SECOND);
         let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, unsaved_bytes, rate));
         schedule.share = schedule.share.max(share);
         self.backoff.set_share(schedule.share);
@@ -118,11 +129,23 @@ impl Schedule {
 mod tests {
     use super::*;
 
+    fn budget(share_of_machine: f32) -> SaveBudget {
+        SaveBudget { share_of_machine, other_turns: 0 }
+    }
+
     /// The seconds that a save takes if slices take none, and steps stop after `training` seconds.
-    fn seconds(mut bytes: usize, training: f64) -> f64 {
+    fn seconds(bytes: usize, training: f64) -> f64 {
+        seconds_of_turn(bytes, training, 0)
+    }
+
+    fn seconds_of_turn(mut bytes: usize, training: f64, other_turns: u32) -> f64 {
         let (mut pace, began, mut age) = (Pace::default(), Instant::now(), Duration::ZERO);
         while bytes > 0 {
-            match pace.rest(began + age, (bytes, 1.0), age.as_secs_f64() < training) {
+            match pace.rest(
+                began + age,
+                (bytes, SaveBudget { other_turns, ..budget(1.0) }),
+                age.as_secs_f64() < training,
+            ) {
                 Duration::ZERO => bytes = bytes.saturating_sub(256 << 10),
                 rest => age += rest,
             }
@@ -140,12 +163,17 @@ mod tests {
     }
 
     #[test]
+    fn shards_that_take_turns_are_together_no_slower_than_one() {
+        assert!((7.9..8.4).contains(&(9.0 * seconds_of_turn(100_000_000, 60.0, 8))));
+    }
+
+    #[test]
     fn a_machine_saves_no_faster_for_having_more_tasks() {
         for tasks in [1, 8, 64] {
             let (mut pace, began, all) = (Pace::default(), Instant::now(), 62_000_000 / tasks);
             let (mut now, mut left) = (began, all);
             while now - began < Duration::from_secs(3) {
-                match pace.rest(now, (left, 1.0 / tasks as f32), true) {
+                match pace.rest(now, (left, budget(1.0 / tasks as f32)), true) {
                     Duration::ZERO => left = left.checked_sub(16 << 10).expect("it takes longer"),
                     rest => now += rest,
                 }
@@ -165,7 +193,7 @@ mod tests {
             let mut next_end = now;
             while left > 0 {
                 let share = if left > bytes / 2 { 1.0 / 16.0 } else { 1.0 / 32.0 };
-                match pace.rest(now, (left, share), true) {
+                match pace.rest(now, (left, budget(share)), true) {
                     Duration::ZERO => left = left.saturating_sub(256 << 10),
                     rest if now + rest < next_end => now += rest,
                     _ => {
@@ -183,7 +211,7 @@ mod tests {
         let (mut pace, began) = (Pace::default(), Instant::now());
         let (mut now, mut next_end, mut slices) = (began, began + step, Vec::new());
         while bytes > 0 {
-            match pace.rest(now, (bytes, 1.0), true) {
+            match pace.rest(now, (bytes, budget(1.0)), true) {
                 Duration::ZERO => {
                     bytes = bytes.saturating_sub(256 << 10);
                     slices.push(next_end - now <= step.mul_f64(1.01 - IDLE_GAP));

@@ -99,6 +99,8 @@ pub(super) struct StoreThreads {
     small_writes: Vec<(PartId, Option<u32>, u64)>,
     /// What one user's may take. Any more wait among the large ones.
     most_small_bytes: u64,
+    /// The bytes a second at which each part is sent, while saves give way to steps.
+    write_rate: Option<f64>,
     shares: StoreShares,
     /// Until then a request may be waiting for its share, and not for another request to end.
     shared_until: Option<Instant>,
@@ -131,6 +133,7 @@ impl StoreThreads {
             writing: Vec::new(),
             small_writes: Vec::new(),
             most_small_bytes: reading_bytes,
+            write_rate: None,
             shares: StoreShares::default(),
             shared_until: None,
             headers,
@@ -155,6 +158,10 @@ impl StoreThreads {
         let now = Instant::now();
         self.shares.set(share, now);
         self.shared_until = Some(now + StoreShare::LEASE);
+    }
+
+    pub(super) fn set_write_rate(&mut self, bytes_a_second: Option<f64>) {
+        self.write_rate = bytes_a_second;
     }
 
     /// How soon [`Self::resume`] must be called, if it must.
@@ -204,7 +211,7 @@ impl StoreThreads {
     }
 
     fn begin_write(&mut self, (id, name, piece): Write, admitted: Option<String>) -> io::Result<()> {
-        let store = self.store();
+        let store = self.store().map(|store| store.paced(self.write_rate));
         let write = async move { Ok(store?.write_part(&name, &piece).await?) };
         self.spawn(WRITING, admitted, async move { Outcome::Written(id, write.await) })
     }

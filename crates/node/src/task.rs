@@ -217,7 +217,7 @@ impl TaskProcess {
 
     /// How long chores must still give way to steps.
     fn rest(&mut self) -> Duration {
-        let unsaved = (self.task.unsaved_bytes().unwrap_or(0), self.task.share_of_machine());
+        let unsaved = (self.task.unsaved_bytes().unwrap_or(0), self.task.save_budget());
         self.pace.rest(Instant::now(), unsaved, self.task.has_steps())
     }
 
@@ -310,10 +310,13 @@ impl TaskProcess {
             TaskOutput::UseStore(location) => self.store.locate(location),
             TaskOutput::ExpectStore(identity) => self.store.expect(identity),
             TaskOutput::ShareStore(share) => self.store.share(share),
-            TaskOutput::WritePart(id, name, piece) => self.store.write((id, name, piece), |id| match id {
-                PartId::Job { job, .. } => self.task.tenant_of_job(job),
-                _ => unreachable!("only jobs write"),
-            })?,
+            TaskOutput::WritePart(id, name, piece) => {
+                self.store.set_write_rate(self.pace.write_rate());
+                self.store.write((id, name, piece), |id| match id {
+                    PartId::Job { job, .. } => self.task.tenant_of_job(job),
+                    _ => unreachable!("only jobs write"),
+                })?
+            }
             TaskOutput::ReadFile(job, read, folder) => {
                 self.store.read_file((job, self.task.tenant_of_job(job)), read, folder, self.data.roots())?
             }

@@ -66,8 +66,6 @@ pub enum Probe {
     LayersMerged,
     /// Lists of parts went into an index, for manifests to refer to.
     IndexWritten,
-    /// A large workspace's save did not list the older parts that it builds on.
-    OlderPartsTrusted,
     /// A fork took a variable's parts as they are.
     ForkLinkedParts,
     /// The simulator compared a delta that changes something with the full export.

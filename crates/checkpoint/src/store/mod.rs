@@ -22,6 +22,7 @@ use crate::format::{
     Encoded, {self},
 };
 use crate::identity;
+use crate::pacing::WriteRate;
 use crate::{Result, StoreError};
 
 /// The largest record, such as a manifest, that is written to the store or read from it.
@@ -48,6 +49,7 @@ pub struct Store {
     /// The identity that it must show, and when it last did.
     identity: Option<StoreIdentity>,
     proved_at: Arc<Mutex<Option<Instant>>>,
+    write_rate: Option<WriteRate>,
 }
 
 #[derive(Clone)]
@@ -113,7 +115,14 @@ impl Store {
             inherits: false,
             identity: None,
             proved_at: Arc::default(),
+            write_rate: None,
         })
+    }
+
+    /// The same store, for a writer that shares its link with steps. Each write to a bucket then goes evenly, at this rate or more.
+    #[must_use]
+    pub fn paced(&self, bytes_a_second: Option<f64>) -> Self {
+        Self { write_rate: bytes_a_second.map(WriteRate), ..self.clone() }
     }
 
     pub(crate) async fn make_root(&self) -> Result<()> {
@@ -432,7 +441,7 @@ impl Store {
                 blocking(folder, put).await
             }
             Backend::Bucket(bucket) if matches!(mode, Mode::IfAbsent) => bucket.create(&path, head).await,
-            Backend::Bucket(bucket) => bucket.put(&path, head, body, mode).await,
+            Backend::Bucket(bucket) => bucket.put(&path, head, body, mode, self.write_rate).await,
         };
         outcome.map_err(|error| self.unavailable(name, error))
     }

@@ -26,7 +26,7 @@ const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(5);
 /// This much of the silence before a failure counts as trouble too, so that the leader answers before the client gives up.
 const SILENCE_COUNTED: Duration = Duration::from_secs(4);
 /// The leader begins no more loads in one turn once their recipes name this many parts.
-const PARTS_A_TURN: usize = 65_536;
+const PARTS_A_TURN: usize = 16_384;
 
 /// A shard whose home is out of reach or silent.
 #[derive(Debug)]

@@ -7,7 +7,6 @@ use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::manifest::{data_of, history_of, parts_of_save};
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{DamagedPart, Error};
-use stepwise_protocol::coverage::Probe;
 
 use super::keeps;
 use super::save_queue::Listing;
@@ -18,29 +17,22 @@ use crate::store_jobs::{Needs, StoreCall, StoreJob};
 
 /// Asks the store whether it has what a checkpoint needs. `written` has only its own layers.
 ///
-/// Nothing short of a listing shows that a part is still there. Compaction bounds a shard's parts, so a save that has written to every
-/// shard can list them all for about as many requests again. Only one that is far smaller leaves the older parts to the sweeps.
+/// Nothing short of a listing shows that a part is still there. So even the smallest save lists all that it builds on.
 pub(super) fn look_for_needs(
     cx: &mut Context,
     id: WorkspaceId,
     durability: &WorkspaceDurability,
     written: &Arc<SavedState>,
-    is_kept: bool,
 ) -> Listing {
     let (metadata, settings) = (cx.metadata(id), &cx.settings);
     let layers = written.variables.values().flat_map(|saved| saved.layers.iter());
     let own_parts: usize = layers.map(|layer| layer.parts.len()).sum();
-    let affordable = settings.most_listed_parts + own_parts * settings.listed_parts_a_part;
-    // No later save can stand in for one that is named or that ends a loop.
-    let trusts_older_parts = !is_kept && written.part_count_over(metadata.base()) > affordable;
     let needs = Arc::new(Needs {
-        folder: metadata.folder.clone(),
         written: written.clone(),
         base: metadata.base().cloned(),
         records: durability.record_paths(cx),
-        trusts_older_parts: Probe::OlderPartsTrusted.hit_if(trusts_older_parts),
     });
-    let call = match trusts_older_parts || metadata.part_count() + own_parts > settings.most_inline_parts {
+    let call = match metadata.part_count() + own_parts > settings.most_inline_parts {
         true => StoreCall::Job(StoreJob::Find(needs.clone())),
         false => StoreCall::List(data_of(&metadata.folder)),
     };

@@ -46,12 +46,17 @@ impl Orders<'_> {
     pub fn shard_chores(&self, cut: &Cut) -> Vec<ShardChore> {
         let heaviest = heaviest_task_bytes(self.metadata);
         let (mut shard_chores, mut machine_bytes) = (Vec::new(), BTreeMap::new());
+        let mut saved_shards = 0;
         for (variable, &version) in &cut.versions {
             let entry = &self.metadata.catalog[variable];
             for (index, home) in entry.shards().filter(|_| version != entry.saved || self.may_rewrite()) {
                 *machine_bytes.entry(home.machine).or_insert(0) += entry.declaration.shard_bytes(index);
+                saved_shards += 1;
             }
         }
+        let slots = self.settings.chores_at_once;
+        let slot_bytes =
+            if saved_shards > slots { machine_bytes.values().sum::<u64>() / slots as u64 } else { 0 };
         for (&variable, &version) in &cut.versions {
             let entry = &self.metadata.catalog[&variable];
             let has_changed = version != entry.saved;
@@ -65,6 +70,7 @@ impl Orders<'_> {
             });
             for (index, home) in entry.shards() {
                 let shard = ShardId { variable, index };
+                let turns = slot_bytes.div_ceil(entry.declaration.shard_bytes(index).max(1));
                 let order = basis.as_mut().map(|(upkeep, compositions)| SaveOrder {
                     share_of_machine: match self.is_on_one_host {
                         true => 1.0,
@@ -73,6 +79,7 @@ impl Orders<'_> {
                                 / machine_bytes[&home.machine].max(1) as f32
                         }
                     },
+                    other_turns: turns.saturating_sub(1).try_into().unwrap_or(u32::MAX),
                     ..self.order(
                         shard,
                         entry,
@@ -180,6 +187,7 @@ impl Orders<'_> {
             merges: upkeep.merges,
             least_compaction_bytes: self.settings.least_compaction_bytes,
             share_of_machine: 1.0,
+            other_turns: 0,
         }
     }
 }

@@ -275,8 +275,7 @@ impl Snapshots {
                 }
                 Stage::Checking(written, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
                     save.audit = cx.audit.request();
-                    *listing =
-                        save_checks::look_for_needs(cx, self.id, durability, written, save.keeping.is_some());
+                    *listing = save_checks::look_for_needs(cx, self.id, durability, written);
                     return None;
                 }
                 Stage::Checking(_, Listing::Due | Listing::Asked(..)) => return None,

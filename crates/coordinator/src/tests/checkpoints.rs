@@ -83,6 +83,23 @@ fn shards_share_their_machines_budget_unless_all_are_on_one_host() {
 }
 
 #[test]
+fn shards_are_told_how_many_turns_their_slot_must_serve() {
+    for (slots, other_turns) in [(8, 0), (7, 1), (3, 2), (1, 7)] {
+        let mut world = World::new();
+        world.settings.chores_at_once = slots;
+        world.elect();
+        let mut client = world.stranger("run", None);
+        open_with(&mut world, &mut client, &adding_to_all(2, 4, 400));
+        train_and_save(&mut world, &mut client, 1);
+        let told = Vec::from_iter(world.chores.iter().filter_map(|order| match &order.chore {
+            Chore::Save(order) => Some(order.other_turns),
+            _ => None,
+        }));
+        assert_eq!(told, [other_turns; 8]);
+    }
+}
+
+#[test]
 fn old_parts_go_once_all_their_rows_have_been_rewritten() {
     let mut world = World::new();
     world.settings.checkpoints_kept = 1;

@@ -1,4 +1,4 @@
-//! What a save writes and lists follows its own parts, however many the workspace has.
+//! What a save writes follows its own parts, however many the workspace has, and it still looks for them all.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -50,9 +50,7 @@ fn catalog(shards: usize, layers: usize) -> (World, Client, Step) {
     }
     let paths = needed_paths(&mut world);
     world.store.extend(paths.into_iter().map(|path| (path, Vec::new())));
-    (world.settings.most_inline_parts, world.settings.most_listed_parts) = (5 * shards, 40 * shards);
-    // These saves then count as small beside the catalog.
-    world.settings.listed_parts_a_part = 10;
+    world.settings.most_inline_parts = 5 * shards;
     world.longest_turn = seconds(0);
     world.elect();
     open_with(&mut world, &mut client, &step);
@@ -76,7 +74,7 @@ fn expect_recovery(world: &mut World) {
 }
 
 #[test]
-fn a_save_lists_and_writes_far_less_than_the_catalog() {
+fn a_save_lists_the_catalog_once_and_writes_far_less() {
     let (mut world, mut client, _) = catalog(100, 100);
     let cost = Rc::new(Cell::new((0, 0)));
     let counted = cost.clone();
@@ -91,7 +89,10 @@ fn a_save_lists_and_writes_far_less_than_the_catalog() {
     }));
     train_and_save(&mut world, &mut client, 10);
     let (names, bytes) = cost.get();
-    assert!(names < 10 * 500 && bytes < 10 * 100_000, "{names} names and {bytes} bytes, beside 60,000 parts");
+    assert!(
+        names < 10 * 62_000 && bytes < 10 * 100_000,
+        "{names} names and {bytes} bytes, beside 60,000 parts"
+    );
     expect_recovery(&mut world);
 }
 
@@ -174,6 +175,17 @@ fn a_save_of_a_job_that_trains_every_shard_never_builds_on_a_part_that_has_gone(
     drop(parts);
     world.store.remove(&part);
     world.run(&mut client, "last").unwrap();
+    assert!(matches!(world.call(&mut client, Request::Save), Ok(Reply::Saved(_))));
+    assert!(state(&mut world).metadata.base().unwrap().needed_parts().all(|(_, it)| it.path != part));
+}
+
+#[test]
+fn a_tiny_save_of_a_huge_workspace_never_builds_on_a_part_that_has_gone() {
+    let (mut world, mut client, _) = catalog(100, 100);
+    let mut parts = state(&mut world).metadata.needed_parts();
+    let part = parts.find(|(_, part)| part.span == (50..51)).unwrap().1.path.clone();
+    drop(parts);
+    world.store.remove(&part);
     assert!(matches!(world.call(&mut client, Request::Save), Ok(Reply::Saved(_))));
     assert!(state(&mut world).metadata.base().unwrap().needed_parts().all(|(_, it)| it.path != part));
 }

@@ -124,6 +124,9 @@ pub struct SaveOrder {
     pub share_of_machine: f32,
     /// Compaction rewrites at least this much, so that a small shard is not spread over many tiny parts.
     pub least_compaction_bytes: u64,
+    /// How many other shards of its size the same slot at the store must serve, within the time that the whole save is to take.
+    #[serde(default)]
+    pub other_turns: u32,
 }
 
 /// When a save rewrites some of a shard's rows that have not changed, so that older parts can go.

@@ -14,7 +14,7 @@ use stepwise_tensor::TensorError;
 use super::TaskOutput;
 use super::import::Import;
 use super::load::Load;
-use super::save::Save;
+use super::save::{Save, SaveBudget, SpareBuffers};
 use crate::FromTask;
 use crate::executor::Shards;
 
@@ -195,6 +195,7 @@ pub(super) struct Chores {
     most_buffer_bytes: Option<usize>,
     /// What each user's were last said to take.
     told_buffers: BTreeMap<u32, usize>,
+    spare_buffers: SpareBuffers,
 }
 
 pub(super) fn invalid(error: TensorError) -> ChoreError {
@@ -208,6 +209,7 @@ fn answer(chores: &[ChoreId], outcome: &Result<ChoreOutput, ChoreError>, outputs
 impl Chores {
     pub(super) fn limit_memory(&mut self, memory_bytes: usize) {
         self.most_buffer_bytes = Some(LEAST_SAVE_BUFFER_BYTES.max(memory_bytes / SAVE_BUFFERS_SHARE));
+        self.spare_buffers = SpareBuffers::within(memory_bytes);
     }
 
     /// What each user's saves hold, if that has changed since the last call.
@@ -374,6 +376,9 @@ impl Chores {
             keep
         });
         self.saved.retain(|&shard, (_, version, _)| stays(shard, *version));
+        if self.saved.is_empty() {
+            self.spare_buffers.clear();
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -481,9 +486,16 @@ impl Chores {
     }
 
     /// That of the saves that have rows left to copy.
-    pub(super) fn share_of_machine(&self) -> f32 {
-        let share = |job: &Job| if let Work::Save(save) = &job.work { save.share_of_machine() } else { 0.0 };
-        self.jobs.iter().filter(|job| job.is_wanted() && job.unsaved_bytes() > Some(0)).map(share).sum()
+    pub(super) fn save_budget(&self) -> SaveBudget {
+        let budgets = self.jobs.iter().filter_map(|job| match &job.work {
+            Work::Save(save) if job.is_wanted() && save.bytes_left() > 0 => Some(save.budget()),
+            _ => None,
+        });
+        let together = |one: SaveBudget, other: SaveBudget| SaveBudget {
+            share_of_machine: one.share_of_machine + other.share_of_machine,
+            other_turns: one.other_turns.min(other.other_turns),
+        };
+        budgets.reduce(together).unwrap_or_default()
     }
 
     fn first_ready(&self) -> Option<usize> {
@@ -562,7 +574,9 @@ impl Chores {
         let Job { number, chores, tenant, shard, version, work, .. } = &mut self.jobs[position];
         let progress = match work {
             Work::Import(import) => import.advance(*number, outputs),
-            Work::Save(save) => save.advance(*number, shards.get_mut(shard), *version, outputs),
+            Work::Save(save) => {
+                save.advance(*number, shards.get_mut(shard), *version, &mut self.spare_buffers, outputs)
+            }
             Work::Load(load, destination) => load.advance(*number, *version, outputs).map_ok(|loaded| {
                 let shards = if *destination == Destination::InUse { shards } else { &mut self.successors };
                 if shards.get(shard).is_none_or(|held| held.head() < *version) {

@@ -28,6 +28,7 @@ use self::chores::Chores;
 pub use self::chores::PartId;
 use self::lagging::LaggingCopies;
 use self::reads::Reads;
+pub use self::save::SaveBudget;
 use self::stream::Streams;
 use self::uploads::{Finished, UploadReads};
 use crate::executor::{BatchId, BatchRequest, Clock, Event, Executor, Shards, Spawner};
@@ -303,8 +304,8 @@ impl Task {
     }
 
     /// How much of their machine's budget its saves have.
-    pub fn share_of_machine(&self) -> f32 {
-        self.chores.share_of_machine()
+    pub fn save_budget(&self) -> SaveBudget {
+        self.chores.save_budget()
     }
 
     /// Whether any step is in flight here.

@@ -12,7 +12,7 @@ use stepwise_protocol::control::{ChoreError, ChoreOutput, SaveOrder};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Part, Piece, Rows, Version};
 use stepwise_shard::{Run, Selection, Shard};
-use stepwise_tensor::Tensor;
+use stepwise_tensor::{DType, Tensor};
 
 use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
@@ -27,10 +27,52 @@ const LEAST_PIECE_BYTES: usize = 4 << 20;
 /// The largest piece in which a save writes a shard.
 const MOST_PIECE_BYTES: usize = 32 << 20;
 
+/// The buffers that a task keeps for its next save take no more than one part in this many of its memory.
+const SPARE_BUFFERS_SHARE: usize = 32;
+
+/// The full-size buffers of a task's last large save, for its next. Each fresh huge page would hold up steps for milliseconds.
+#[derive(Default)]
+pub(super) struct SpareBuffers {
+    buffers: Vec<Tensor>,
+    most_bytes: usize,
+}
+
+impl SpareBuffers {
+    pub(super) fn within(memory_bytes: usize) -> Self {
+        Self { buffers: Vec::new(), most_bytes: memory_bytes / SPARE_BUFFERS_SHARE }
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.buffers.clear();
+    }
+
+    fn keep(&mut self, buffers: Vec<Tensor>) {
+        if let Some(bytes @ LEAST_PIECE_BYTES..) = buffers.first().map(|buffer| buffer.bytes().len()) {
+            self.buffers = buffers;
+            self.buffers.truncate(self.most_bytes / bytes);
+        }
+    }
+
+    /// Its contents are arbitrary. A piece has only the rows that have been copied into it.
+    fn take(&mut self, dtype: DType, shape: &[usize]) -> Result<Tensor, ChoreError> {
+        let spare = self.buffers.pop_if(|it| (it.dtype(), it.shape()) == (dtype, shape) && it.is_exclusive());
+        spare.map_or_else(|| Tensor::private(dtype, shape).map_err(invalid), Ok)
+    }
+}
+
+/// What the leader has said of the pace of a task's saves.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SaveBudget {
+    /// The sum of their [`SaveOrder::share_of_machine`].
+    pub share_of_machine: f32,
+    /// The [`SaveOrder::other_turns`] of the largest shard.
+    pub other_turns: u32,
+}
+
 pub(super) struct Save {
     folder: String,
     prefix: String,
-    share_of_machine: f32,
+    budget: SaveBudget,
     selection: Selection,
     /// What is left to copy of the selection's runs, last first.
     runs: Vec<Run>,
@@ -70,7 +112,7 @@ impl Save {
         Some(Self {
             folder: order.folder,
             prefix: order.prefix,
-            share_of_machine: order.share_of_machine,
+            budget: SaveBudget { share_of_machine: order.share_of_machine, other_turns: order.other_turns },
             selection,
             rows_left: runs.iter().map(|run| run.count).sum(),
             runs,
@@ -94,8 +136,8 @@ impl Save {
         &self.folder
     }
 
-    pub(super) fn share_of_machine(&self) -> f32 {
-        self.share_of_machine
+    pub(super) fn budget(&self) -> SaveBudget {
+        self.budget
     }
 
     pub(super) fn piece_bytes(&self) -> usize {
@@ -161,6 +203,7 @@ impl Save {
         job: u64,
         shard: Option<&mut Shard>,
         version: Version,
+        spare: &mut SpareBuffers,
         outputs: &mut Vec<TaskOutput>,
     ) -> Poll<Result<ChoreOutput, ChoreError>> {
         self.error.take().map_or(Ok(()), Err)?;
@@ -168,7 +211,7 @@ impl Save {
             outputs.push(self.write(job, position));
         }
         if self.can_copy() {
-            self.copy_slice(shard.ok_or(ChoreError::Gone)?, version)?;
+            self.copy_slice(shard.ok_or(ChoreError::Gone)?, version, spare)?;
             outputs.extend(self.finish_piece()?.map(|position| self.write(job, position)));
             return Poll::Pending;
         }
@@ -176,6 +219,7 @@ impl Save {
             return Poll::Pending;
         }
         shard.into_iter().for_each(|shard| shard.advance_save(version, shard.rows().end));
+        spare.keep(std::mem::take(&mut self.buffers));
         let parts = self.parts.drain(..).map(|part| part.expect("no piece is pending")).collect();
         Poll::Ready(Ok(ChoreOutput::Saved {
             parts,
@@ -193,12 +237,16 @@ impl Save {
         TaskOutput::WritePart(PartId::Job { job, position }, name, self.pending[&position].clone())
     }
 
-    fn copy_slice(&mut self, shard: &mut Shard, version: Version) -> Result<(), ChoreError> {
+    fn copy_slice(
+        &mut self,
+        shard: &mut Shard,
+        version: Version,
+        spare: &mut SpareBuffers,
+    ) -> Result<(), ChoreError> {
         let (like, start) = (shard.value(), self.filled);
         let mut piece = match self.filling.take().or_else(|| self.free_buffer()) {
             Some(piece) => piece,
-            None => Tensor::private(like.dtype(), &[&[self.piece_rows], like.row_shape()].concat())
-                .map_err(invalid)?,
+            None => spare.take(like.dtype(), &[&[self.piece_rows], like.row_shape()].concat())?,
         };
         let run = self.runs.last_mut().expect("rows are left");
         let count = SLICE_BYTES.div_ceil(self.row_bytes.max(8)).min(self.piece_rows - start).min(run.count);
@@ -243,5 +291,21 @@ impl Save {
         self.ids.clear();
         self.filled = 0;
         Ok(Some(position))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spare_buffer_is_used_again_only_if_it_fits_and_there_is_memory_to_keep_it() {
+        let shape = [LEAST_PIECE_BYTES / 4];
+        let mut spare = SpareBuffers::within(SPARE_BUFFERS_SHARE * LEAST_PIECE_BYTES);
+        let used = || Tensor::from_slice(&shape, &vec![7i32; shape[0]]).unwrap();
+        spare.keep(vec![used(), used()]);
+        spare.keep(vec![Tensor::scalar(7i32)]);
+        let is_used = |dtype| spare.take(dtype, &shape).unwrap().bytes()[0] == 7;
+        assert_eq!([DType::F32, DType::I32, DType::I32].map(is_used), [false, true, false]);
     }
 }
