@@ -1,15 +1,12 @@
-//! Has the tasks of a machine wake on different cores, and borrow those that are idle.
+//! Has the tasks of a machine wake on different cores.
 //!
 //! An agent wakes many tasks at once. Linux, above all in a virtual machine, often queues several of them on one core while
 //! others are idle, and the step then waits for the last in that queue. So a task whose bursts of work are long confines
 //! itself to a core of its own while it sleeps. It is free again as soon as it runs, so nothing can trap it there.
 
-use std::cell::LazyCell;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use stepwise_fabric::local::TaskSignals;
 
 /// A shorter burst does not keep another task waiting for long enough to be worth two system calls.
 const LEAST_BURST: Duration = Duration::from_micros(200);
@@ -19,24 +16,6 @@ const MANY_CORES: usize = 16;
 const LEAST_BURST_ON_FEW_CORES: Duration = Duration::from_millis(1);
 /// The usual burst is a moving average over about this many.
 const AVERAGED_BURSTS: u32 = 16;
-
-/// The number of cores, if a machine's tasks are at least half as many. An agent with fewer probably shares its host, and cannot know
-/// which cores the others use.
-fn own_cores(tasks: usize) -> Option<usize> {
-    Some(sched_getaffinity(None).ok()?.count() as usize).filter(|&cores| 2 * tasks >= cores)
-}
-
-/// Lets this thread's kernels borrow an even share of the cores that the machine's so many tasks leave idle.
-pub(super) fn lend_idle_cores(signals: Arc<TaskSignals>, tasks: usize) {
-    if own_cores(tasks).is_some() {
-        // This heeds a container's quota, for which it reads files. Most tasks never ask.
-        let cores = LazyCell::new(|| std::thread::available_parallelism().map_or(1, usize::from));
-        stepwise_tensor::idle_cores::lend(move || {
-            let awake = signals.awake_tasks().max(1);
-            (cores.saturating_sub(awake) + awake / 2) / awake
-        });
-    }
-}
 
 /// The core on which one task wakes.
 pub(super) struct WakeCore {
@@ -50,12 +29,19 @@ pub(super) struct WakeCore {
 }
 
 impl WakeCore {
-    /// For the task with this index among so many, if they have the cores to themselves.
+    /// For the task with this index among so many. It is `None` unless they are at least half as many as the cores, since
+    /// an agent with fewer probably shares its host, and cannot know which cores the others use.
     pub(super) fn of(index: usize, tasks: usize) -> Option<Self> {
-        let cores = own_cores(tasks)?;
+        let cores = sched_getaffinity(None).ok()?.count() as usize;
         let (position, usual_burst) = (index, Duration::ZERO);
         let least_burst = if cores >= MANY_CORES { LEAST_BURST } else { LEAST_BURST_ON_FEW_CORES };
-        Some(Self { position, allowed: None, usual_burst, least_burst, woken_at: Instant::now() })
+        (2 * tasks >= cores).then(|| Self {
+            position,
+            allowed: None,
+            usual_burst,
+            least_burst,
+            woken_at: Instant::now(),
+        })
     }
 
     /// The task is about to sleep. If the system refuses, it merely wakes wherever the system likes.

@@ -153,7 +153,6 @@ impl TaskProcess {
             segment.heartbeat(region).busy_nanoseconds.fetch_add(slowed.as_nanos() as u64, Relaxed);
         };
         let spawner = super::threads::spawner(worked, move || ringer.wake_by_ref());
-        super::affinity::lend_idle_cores(signals.clone(), setup.position.1);
         let memory_bytes = usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX);
         Ok(Self {
             task: Task::default().with_clock(super::clock).isolating_users(memory_bytes, spawner),

@@ -11,7 +11,6 @@ mod error;
 mod form;
 pub mod fused_kernel;
 mod id;
-pub mod idle_cores;
 pub mod kernels;
 mod portions;
 mod prefault;

@@ -235,11 +235,6 @@ impl TaskSignals {
         self.is_woken_by_thread.swap(false, SeqCst);
     }
 
-    /// How many of the machine's tasks are awake.
-    pub fn awake_tasks(&self) -> usize {
-        self.segment.groups().iter().map(|group| group.awake.load(SeqCst).count_ones() as usize).sum()
-    }
-
     /// Whether the main thread is awake, or should be.
     pub fn is_awake(&self) -> bool {
         self.group().awake.load(SeqCst) & self.bit != 0
