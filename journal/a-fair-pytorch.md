@@ -31,3 +31,14 @@ Page faults grow rarer as a run goes on: on 8 cores there were 1.1 an example in
 
 We timed TorchRec's `DLRM_DCN` from `sw.torch.load` to the first result, on 4 cores of a busy box: 6.2 s for 8 tables, 11.1 for 26 and 29.8 for 100.
 The check of short lengths made a fake tensor for every pair of features. Sharing those left 25.5 s. About two thirds of that is inside `torch.export` and its decompositions, which trace the module twice.
+
+The exporter's time goes by the results whose lengths vary, and a feature had six: offsets, their cast, and the four of `_embedding_bag`. Two operations of our own leave two. The join of all features' ids is also no longer tried at short lengths.
+These are seconds to the first result with ragged bags, on a core each of a busy Zen 4, with `OMP_NUM_THREADS=1`:
+
+| Tables | Before | After |
+|---|---|---|
+| 8 | | 4.8, 5.0, 6.7 |
+| 26 | | 7.0, 7.6, 9.1 |
+| 100 | 27.9, 28.5 | 14.4, 19.2, 21.4 |
+
+The join was about 2 s of that gain. Switching off the tracer's `tensor_meta` gained 8% in one run, which is not worth a patch of a private function. Switching off the cache of fake tensors gained nothing.

@@ -55,3 +55,7 @@ Rows that travel singly stay float32, since their sums would have to round at ea
 - **Machines were marked as slow for lags of 20 to 50 ms,** in steps of 2,500. The float32 run ended on 25 of its 50 compute machines.
 - **In bfloat16 all links carried 0.58 of the bytes, but the busiest carried more.** Every small table that `explain()` listed was on 3 of the 10 parameter machines, and in the next run on 4.
   New shards avoid slow machines, and we infer that the marks of the run before still stood. `5fb758bf` had shards ignore a lag that is shorter than their own transfers. It was taken back, because `Room::avoid_beyond` also wiped the marks of `shun_holders`.
+  It is back, and those marks are now kept apart.
+
+With that placement, the plan's busiest link in bfloat16 is into a parameter machine with three tables' sums: 78.6 MB of gradients, and 8 MB of ids and runs. That is 1.2 times the best layout's. A compute machine sends 81 MB, of which 63 are dense.
+What still crosses in 32 bits is the distinct rows of small tables and their gradients: 2.9 MB from a compute machine, and up to 16 MB into a parameter machine that has only two tables' sums. So halving those would not lighten the busiest link.
