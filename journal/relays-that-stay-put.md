@@ -44,3 +44,6 @@ So in the model only leaving unsteady machines out changes the pace. Even relays
 **The replay.** The serial interpreter took 1.0 to 1.7 s for a delayed step of 4,000 towers on 8 cores, with shards of 5 MB. It kept all 4,000 gradients of a weight before it summed them, and read and updated a million rows on one thread.
 With products summed as they are made, and rows and elementwise operations divided among threads, it takes 0.7 to 0.9 s with shards of 50 MB. These were not alternate runs, and the changes were timed only together.
 Its 4 core-seconds did not fall, which we had expected them to. A fifth is copying rows, an eighth the allocator, and a tenth zeroing new pages.
+
+**A rehearsal.** We ran 1,200 tasks with a delay of 2 as 240 machines on one busy box, for 45 s with two saves. Killing ten compute machines paused it for 0.47 s, and the leader for 0.76 s. No step was lost, and all 764 steps and every row
+equalled the replay. That took 800 core-seconds, and seven minutes beside other work.
