@@ -94,3 +94,5 @@ In `relapses` 773002982 [it failed a pin](bugs/read_behind_failing_steps_ends_la
 
 The work that stops a step's clock now also stops those of its session's later calls, while that step is unanswered and all that they need is within reach. Earlier calls and other sessions' calls gain nothing.
 The other choice was to have the system fail the pin at 30 s. Its shard was then within reach, and had been for more than half of the time, so that error would have been needless.
+
+To compare the judges, we had the client wait 6 s longer and the leader 7 s. Of 600 seeds of `relapses` and `slices` from 1425000000, both failed the same 41.

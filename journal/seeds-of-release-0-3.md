@@ -1,0 +1,16 @@
+# The seeds of release 0.3
+
+A core runs about 9.5 seeds a second over all families, so 200,000 take six core-hours. No seed was rerun away.
+
+## Before the release
+
+30,000 seeds from 1410000000 ran over all families at `bf0fc842`. Four failed, and none of those lost a save or gave a wrong value.
+
+| Seed | What the judge said | Outcome |
+|---|---|---|
+| `names` 1410025016 | A fork's listing was refused with no fault left | [Fixed](bugs/warm_start_does_not_wait_for_its_sources_history.md) |
+| `flaky-stores` 1410022906 | A save was unconfirmed after 25 s | [A known issue](bugs/small_saves_crawl_on_a_slow_store.md), still open |
+| `delay` 1410013349 | A compile was unconfirmed with no cause | The judge was wrong, and was changed. The compile was sent again to a new leader, which refused it because of a reshard. Its first sending could have made variables |
+| `relapses` 1410021204 | A step committed after 36.2 s | Not changed. Its machine was frozen for the first 17.4 s. It then [shared its tasks with later steps](judging-the-time-bound.md#a-step-that-shares-its-tasks-with-later-ones), with no fault, which the judge does not excuse |
+
+At `7ec37ebc`, which has those changes, 3,000 seeds of all families from 1421000000 passed, and so did 600 of `relapses` from 1420000000.
