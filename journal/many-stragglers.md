@@ -35,3 +35,8 @@ On real processes, on a shared box with a load average over 100, so the times ar
 ## What is left
 
 A cluster in which more than half of the machines are slow has no stragglers. A third of the machines that are far from the leader, as in a remote zone, now all count as slow.
+
+## A long step's first plans
+
+Until a step's pace had been measured, its plans left out every straggler. That takes 16 steps, which is 40 s for steps of 2.5 s, and such a job on 60 machines had 130 findings of 20 to 50 ms. Its last forecast now stands in for its pace.
+This was found by reading, and has not been run on those machines.

@@ -274,6 +274,7 @@ impl Plans {
         let is_same = entry.layout.as_ref().is_some_and(is_same);
         let old = entry.layout.take().filter(|_| is_for_speed && !is_same);
         entry.tuning.begin_trial(old);
+        entry.tuning.forecast_seconds = layout.plan.forecast.seconds;
         if is_same {
             cx.demand.release(layout.job);
         }

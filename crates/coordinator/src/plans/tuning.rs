@@ -86,6 +86,8 @@ pub(super) struct Tuning {
     verdicts: u64,
     /// The best pace of the last plan that has had one measured.
     usual_seconds: Option<f64>,
+    /// The forecast for its last plan, or zero.
+    pub forecast_seconds: f64,
     /// The logarithm of the measured pace over the forecast, as the reviews have found it. Plans are compared without it.
     log_correction: f64,
     /// How many new plans have proved slower. Each doubles the gain that the next must promise.
@@ -140,9 +142,9 @@ impl Tuning {
         self.searched_lateness = forecast.lateness;
     }
 
-    /// The stragglers that it pays this step to do without. Until its pace is known, that is all of them.
+    /// The stragglers that it pays this step to do without. Until its pace is known, its forecast stands in for that.
     pub fn stragglers_to_leave(&self, cx: &Context) -> Vec<Finding> {
-        cx.stragglers_to_leave(self.usual_seconds.unwrap_or(0.0))
+        cx.stragglers_to_leave(self.usual_seconds.unwrap_or(self.forecast_seconds))
     }
 
     /// Whether a plan uses a straggler that has been found since it was made, or is due a search for another reason.
