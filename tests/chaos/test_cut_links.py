@@ -11,6 +11,10 @@ def test_a_link_that_drops_large_packets_one_way_fails_a_step_that_keeps_the_oth
     in_private_network("large_packets_dropped.py", tmp_path)
 
 
+def test_a_link_that_other_traffic_fills_is_not_taken_for_cut(tmp_path):
+    in_private_network("full_link.py", tmp_path)
+
+
 def test_a_shard_fails_over_from_a_home_that_is_killed_frozen_or_cut_off(tmp_path):
     in_private_network("lost_holder.py", tmp_path)
 

@@ -14,8 +14,10 @@ import secrets
 import socket
 import subprocess
 import sys
+import threading
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -26,6 +28,7 @@ Link = tuple[str, str]
 """From one host's address to another's."""
 FULL_RATE_KBIT = 10_000_000
 MTU = 1500
+DISCARD_PORT = 9
 
 
 @contextlib.contextmanager
@@ -170,13 +173,36 @@ class Routed:
         match = f"filter add dev {device} parent 1: protocol ip prio 1 u32 match ip src {source}"
         _tc(
             [
-                f"qdisc add dev {device} root handle 1: htb",
+                f"qdisc add dev {device} root handle 1: htb default 2",
                 f"class add dev {device} parent 1: classid 1:1 htb rate {FULL_RATE_KBIT}kbit quantum {MTU}",
                 f"qdisc add dev {device} parent 1:1 pfifo limit 0",
                 # The third byte of the IP header is the high byte of the packet's length.
                 *(f"{match} match u8 {1 << bit} {1 << bit:#x} at 2 flowid 1:1" for bit in range(8)),
             ]
         )
+
+    @contextlib.contextmanager
+    def full_link(self, link: Link) -> Iterator[None]:
+        """Other traffic keeps a long queue before the link's end, with no room for its large packets."""
+        device, is_over = self._cables[link[1]], threading.Event()
+        self.drop_large_packets(link)
+        _tc([f"class add dev {device} parent 1: classid 1:2 htb rate 1000kbit quantum {MTU}"])
+
+        def fill() -> None:
+            with socket.socket(type=socket.SOCK_DGRAM) as sender:
+                # It blocks while about this much is in the queue.
+                sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 16_000)
+                while not is_over.is_set():
+                    sender.sendto(bytes(1000), (link[1], DISCARD_PORT))
+
+        with ThreadPoolExecutor() as threads:
+            filling = threads.submit(fill)
+            try:
+                yield
+            finally:
+                is_over.set()
+            filling.result()
+        _tc([f"qdisc del dev {device} root"])
 
     def _set_impairments(self, host: str, impairments: list[Impairment]) -> None:
         for device, prefix in ((self._cables[host], []), ("eth0", self.wrap(host, []))):

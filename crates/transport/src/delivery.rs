@@ -5,10 +5,14 @@
 //! that arrives meanwhile can be read.
 
 use std::os::fd::{AsRawFd, RawFd};
+use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
 use crate::connection::{LEAST_PROGRESS_BYTES, PROGRESS_INTERVAL};
+
+/// A link is full if its round trips take this much longer than its best.
+const QUEUEING_OF_A_FULL_LINK: Duration = Duration::from_millis(10);
 
 /// Watches what one connection sends. It means nothing once that has closed.
 pub struct Delivery {
@@ -112,6 +116,31 @@ impl EarlyArrivals {
                 return bytes;
             }
         }
+    }
+}
+
+/// Watches for any packet at all from the peer of a connection, such as its acknowledgement of a ping.
+///
+/// A queue that other connections keep full, as a save's do, can drop a long packet again and again while it lets short ones through.
+pub struct QueuedPackets {
+    socket: RawFd,
+    /// The kernel's count at the last look.
+    packets: Option<u32>,
+}
+
+impl QueuedPackets {
+    /// Watches a TCP socket.
+    pub fn of(socket: &impl AsRawFd) -> Self {
+        Self { socket: socket.as_raw_fd(), packets: None }
+    }
+
+    /// Whether any has come since an earlier look, over a link that is full.
+    pub fn look(&mut self) -> bool {
+        tcp_info(self.socket).is_some_and(|info| {
+            let queueing = Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into());
+            self.packets.replace(info.tcpi_segs_in).is_some_and(|before| before != info.tcpi_segs_in)
+                && queueing >= QUEUEING_OF_A_FULL_LINK
+        })
     }
 }
 

@@ -21,7 +21,7 @@ pub mod web;
 pub use connection::{
     Connection, LEAST_PROGRESS_BYTES, Receiver, Sender, connect, connect_with, next_connection_number,
 };
-pub use delivery::{Backlog, Delivery, EarlyArrivals};
+pub use delivery::{Backlog, Delivery, EarlyArrivals, QueuedPackets};
 pub use error::{Error, Result};
 pub use expiry::WARNING_PERIOD;
 pub use hello::Service;

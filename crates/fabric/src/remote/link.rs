@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_tensor::Tensor;
 use stepwise_trace::downtime::LinkSilences;
 use stepwise_trace::lateness::{Lateness, Stamp};
-use stepwise_transport::{Backlog, Delivery, EarlyArrivals, Encoding, LEAST_PROGRESS_BYTES};
+use stepwise_transport::{Backlog, Delivery, EarlyArrivals, Encoding, LEAST_PROGRESS_BYTES, QueuedPackets};
 
 use super::PeerId;
 use super::frame::{Decoder, Outbox};
@@ -67,6 +67,8 @@ pub(super) struct Link<M> {
     full_since: Option<Instant>,
     delivery: Delivery,
     early: EarlyArrivals,
+    /// While it is stalled: the watch on its packets, and the ticks since one showed that it is only full.
+    stall: Option<(QueuedPackets, u32)>,
     /// What has been written since the socket was last found empty.
     written_bytes: u64,
 }
@@ -77,6 +79,7 @@ impl<M: Payload> Link<M> {
         Self {
             delivery: Delivery::of(&stream.socket),
             early: EarlyArrivals::of(&stream.socket),
+            stall: None,
             written_bytes: 0,
             stream,
             decoder,
@@ -130,6 +133,24 @@ impl<M: Payload> Link<M> {
         }
         self.ticks_since_read = 0;
         self.silences.note_busy();
+    }
+
+    /// Looks whether a link that `is_stalled` is only full. Within a host there is no queue to fill.
+    pub(super) fn watch_stall(&mut self, is_stalled: bool) {
+        let socket = &self.stream.socket;
+        if !is_stalled || !self.greeted || socket.local_addr().is_ok_and(|it| it.ip().is_loopback()) {
+            self.stall = None;
+            return;
+        }
+        let (packets, ticks) =
+            self.stall.get_or_insert_with(|| (QueuedPackets::of(socket), self.ticks_since_read));
+        *ticks = if packets.look() { 0 } else { *ticks + 1 };
+    }
+
+    /// For how long it has shown no sign of working. Being full excuses it no longer than a backlog does.
+    pub(super) fn silent_ticks(&self) -> u32 {
+        let stall = self.stall.as_ref().filter(|_| self.ticks_since_arrival < LONGEST_HOLD_UP_TICKS);
+        stall.map_or(self.ticks_since_read, |&(_, ticks)| ticks.min(self.ticks_since_read))
     }
 
     /// Reads once. True if there may be more.

@@ -314,7 +314,8 @@ impl<M: Payload> Mesh<M> {
             link.ticks_since_arrival += 1;
             link.silences.tick();
             link.ticks_since_ping += 1;
-            if link.ticks_since_read > SILENCE_TICKS * self.slack {
+            link.watch_stall(link.ticks_since_read >= STALL_TICKS * self.slack);
+            if link.silent_ticks() > SILENCE_TICKS * self.slack {
                 self.close(token, &io::ErrorKind::TimedOut.into());
             } else if link.greeted
                 && link.ticks_since_ping >= PING_TICKS * self.slack
@@ -334,7 +335,7 @@ impl<M: Payload> Mesh<M> {
     fn tick_peer(&mut self, id: PeerId) {
         let peer = self.peers.get_mut(&id).expect("listed by the caller");
         if let Some(link) = peer.link.map(|token| &self.links[&token]).filter(|link| link.greeted) {
-            peer.silent_ticks = link.ticks_since_read;
+            peer.silent_ticks = link.silent_ticks();
             peer.idle_ticks += u32::from(!peer.wanted);
             if let Some(token) = peer.link.filter(|_| peer.idle_ticks >= IDLE_TICKS) {
                 self.close(token, &io::ErrorKind::ConnectionAborted.into());
