@@ -52,6 +52,17 @@ pub use traffic::{Channel, SentBytes, Traffic};
 ///
 /// An error is a constraint that cannot be met, something that does not fit, or a shard that is out of reach.
 pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
+    search_for_plan(request).or_else(|error| {
+        if request.costs.lags.is_empty() {
+            return Err(error);
+        }
+        // It may fit only with the slow machines.
+        let costs = Costs { lags: Default::default(), ..request.costs.clone() };
+        search_for_plan(&Request { costs: &costs, ..*request })
+    })
+}
+
+fn search_for_plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     let costs = request.costs;
     let links = links::Links::new(request.cluster);
     let cluster = links.island(request.cluster, request.homes);

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use stepwise_graph::TaskKind;
 use stepwise_program::{MachineId, TaskId};
+use stepwise_trace::lag::CRAWLING_LAG;
 
 use super::Rng;
 use super::constraints::Allowed;
@@ -18,10 +19,10 @@ pub(super) struct Room<'a> {
     pub busy: Vec<f64>,
     /// With these, choices are made at random.
     pub rng: Option<Rng>,
-    /// Whether each is on a slow machine, or too small for the batch.
+    /// Whether each is on a machine that hardly runs, or too small for the batch.
     is_last_resort: Vec<bool>,
-    /// Whether each is a parameter task of a machine that stalls too much.
-    is_shunned: Vec<bool>,
+    /// Whether each is on a machine that lags at all.
+    pub is_slow: Vec<bool>,
     /// That of each one's machine.
     pub unsteadiness: Vec<f64>,
     positions: FxHashMap<TaskId, usize>,
@@ -36,7 +37,7 @@ impl<'a> Room<'a> {
             busy: vec![0.0; tasks.len()],
             rng,
             is_last_resort: vec![false; tasks.len()],
-            is_shunned: vec![false; tasks.len()],
+            is_slow: vec![false; tasks.len()],
             unsteadiness: vec![0.0; tasks.len()],
             positions: tasks.iter().enumerate().map(|(position, task)| (task.id, position)).collect(),
         }
@@ -44,21 +45,18 @@ impl<'a> Room<'a> {
 
     /// Makes the tasks of slow machines, and those that are too small, a last resort.
     pub fn avoid(&mut self, costs: &Costs) {
-        self.avoid_beyond(costs, 0.0);
-    }
-
-    /// The same, but a machine that lags by no more than so many seconds is not slow.
-    pub fn avoid_beyond(&mut self, costs: &Costs, lag: f64) {
-        let is_avoided = |id: TaskId| costs.lag(id.machine) > lag || costs.cramped.contains(&id);
+        let is_avoided =
+            |id: TaskId| costs.lag(id.machine) >= CRAWLING_LAG.as_secs_f64() || costs.cramped.contains(&id);
         self.is_last_resort = self.cluster.tasks.iter().map(|task| is_avoided(task.id)).collect();
+        self.is_slow = self.cluster.tasks.iter().map(|task| costs.lag(task.id.machine) > 0.0).collect();
         self.unsteadiness =
             self.cluster.tasks.iter().map(|task| costs.unsteadiness(task.id.machine)).collect();
     }
 
     /// Makes these machines' parameter tasks a last resort too.
     pub fn shun_holders(&mut self, machines: &BTreeSet<MachineId>) {
-        for (task, is_shunned) in self.cluster.tasks.iter().zip(&mut self.is_shunned) {
-            *is_shunned = task.spec.kind == TaskKind::Parameter && machines.contains(&task.id.machine);
+        for (task, is_last_resort) in self.cluster.tasks.iter().zip(&mut self.is_last_resort) {
+            *is_last_resort |= task.spec.kind == TaskKind::Parameter && machines.contains(&task.id.machine);
         }
     }
 
@@ -90,10 +88,19 @@ impl<'a> Room<'a> {
     /// Ever wider sets of the allowed tasks, to be tried in turn: those of the right kind before the others,
     /// and spares only when the rest will not do. Tasks that were asked for by name are all alike, unless they are a last resort.
     pub fn choices(&self, allowed: &Allowed, kind: Option<TaskKind>) -> Vec<Vec<usize>> {
+        self.tiers(allowed, kind, |task| self.is_last_resort[task] || self.is_slow[task])
+    }
+
+    fn tiers(
+        &self,
+        allowed: &Allowed,
+        kind: Option<TaskKind>,
+        is_last_resort: impl Fn(usize) -> bool,
+    ) -> Vec<Vec<usize>> {
         stepwise_tensor::cancel::check();
         let tasks = &self.cluster.tasks;
         let tier = |task: usize| match allowed.is_named {
-            _ if self.is_last_resort[task] || self.is_shunned[task] => 4,
+            _ if is_last_resort(task) => 4,
             true => 0,
             false => {
                 2 * u8::from(kind.is_some_and(|kind| kind != tasks[task].spec.kind))
@@ -108,14 +115,15 @@ impl<'a> Room<'a> {
     }
 
     /// [`Self::choices`] for a shard. Compute tasks hold nothing that matters, unless they are named or there are no
-    /// others: a slow machine gets better, and a shard stays where it is put.
+    /// others. Nor do shards crowd together to escape a mild lag: a slow machine gets better, and a shard stays where it is put.
     pub fn holders(&self, allowed: &Allowed) -> Vec<Vec<usize>> {
         let holds = |&task: &usize| self.cluster.tasks[task].spec.kind == TaskKind::Parameter;
+        let is_last_resort = |task: usize| self.is_last_resort[task];
         if allowed.is_named || !allowed.tasks.iter().any(holds) {
-            return self.choices(allowed, None);
+            return self.tiers(allowed, None, is_last_resort);
         }
         let tasks = allowed.tasks.iter().copied().filter(holds).collect();
-        self.choices(&Allowed { tasks, is_named: false }, None)
+        self.tiers(&Allowed { tasks, is_named: false }, None, is_last_resort)
     }
 
     /// The first of [`Self::choices`] in which some tasks have `bytes` free, and only those tasks.

@@ -90,7 +90,8 @@ fn choose(
         let fits = (taken + 1).saturating_mul(bytes) <= room.free_bytes[task];
         // Shards beyond one for each task go round the machines.
         let turn = if held[task] + taken > 0 { room.id(task).index } else { 0 };
-        let rank = (room.fullness(task).to_bits(), turn, room.unsteadiness[task].to_bits());
+        let rank =
+            (room.fullness(task).to_bits(), turn, room.is_slow[task], room.unsteadiness[task].to_bits());
         fits.then(|| Reverse((luck, held[task] + taken, rank, task, taken)))
     };
     let mut best: BinaryHeap<_> = tasks.iter().filter_map(|&task| entry(room, task, 0)).collect();

@@ -8,7 +8,6 @@ use stepwise_program::{Homes, MachineId, TaskId};
 
 use super::{Room, row_bytes};
 use crate::flow::{Flow, Section};
-use crate::{Cluster, Costs};
 
 /// A dense variable of more than this is placed as a table is, so that large ones do not all load one link.
 const LARGE_DENSE_BYTES: u64 = 1 << 20;
@@ -97,14 +96,6 @@ impl Tables {
     fn demand(&self, family: &[VariableRef]) -> Option<&Demand> {
         let demands = family.iter().map(|member| &self.demands[member.index()]);
         demands.filter(|it| it.seconds > 0.0).max_by_key(|it| it.row_bytes)
-    }
-
-    /// How long each parameter machine's link would be busy in a step, if they all shared the variables alike.
-    pub fn link_seconds(&self, costs: &Costs, cluster: &Cluster) -> f64 {
-        let holders = cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Parameter);
-        let machines = BTreeSet::from_iter(holders.map(|task| task.id.machine)).len().max(1);
-        let bytes: f64 = self.demands.iter().map(|it| it.crossing_bytes as f64).sum();
-        bytes / machines as f64 / costs.network_bytes_per_second
     }
 
     /// What a family sends to other machines in a step, if it is placed as [`Self::suggest`] would have it.

@@ -36,8 +36,6 @@ pub(super) fn place(
     let new = variables.iter().zip(homes).filter(|(_, homes)| homes.is_none());
     let tables =
         Tables::new(flow, room, new.map(|(it, _)| row_bytes(it) as f64 * it.sharding().rows as f64).sum());
-    // Shards stay for good, so they do not crowd onto a few links to escape a lag that is shorter than their own transfers.
-    room.avoid_beyond(flow.costs, tables.link_seconds(flow.costs, cluster));
     let mut home_chooser = HomeChooser { flow, room, allowed, homes: homes.to_vec(), pack: None, tables };
     let mut families: Vec<&Vec<VariableRef>> = affinity.families.iter().collect();
     // Those that already have a home start the pack. Then the largest go first, while there is room.
@@ -55,7 +53,6 @@ pub(super) fn place(
         home_chooser.place_family(family, family.iter().any(|member| packed[member.index()]))?;
     }
     (0..variables.len() as u32).try_for_each(|variable| home_chooser.place_near(VariableRef(variable)))?;
-    home_chooser.room.avoid(flow.costs);
     Ok(home_chooser.homes.into_iter().flatten().collect())
 }
 

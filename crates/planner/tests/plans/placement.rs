@@ -439,6 +439,18 @@ fn new_shards_go_to_parameter_tasks_even_if_their_machines_or_all_are_slow() {
     }
 }
 
+#[test]
+fn new_shards_crowd_together_only_to_escape_a_machine_that_hardly_runs() {
+    let (step, cluster) = (SMALL.step(), cluster(4, 8, 2));
+    let on_first = |lags: &[f64]| {
+        let costs = Costs { lags: lags.iter().map(|&lag| (MachineId(0), lag)).collect(), ..Costs::default() };
+        let (_, homes) = plan_with(&step, &cluster, Placer::Cost, &costs).unwrap();
+        homes.iter().filter(|it| it.len() > 1).flatten().filter(|home| home.machine == MachineId(0)).count()
+    };
+    assert!(on_first(&[]) > 0);
+    assert_eq!([on_first(&[0.05]), on_first(&[0.4])], [on_first(&[]), 0]);
+}
+
 /// Run with `cargo test --release -p stepwise-planner -- --ignored --nocapture`.
 #[test]
 #[ignore = "a benchmark"]
