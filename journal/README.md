@@ -101,7 +101,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Even relays, and fewer and steadier machines](fewer-and-steadier-machines.md)
 - [Relays that stay put, and the shape of a plan for 1,000 machines](relays-that-stay-put.md)
 - [One policy for stragglers](one-straggler-policy.md)
-- [Many stragglers at once](many-stragglers.md)
+- [Many stragglers at once](many-stragglers.md), and [hosts that stall, and links that are full](stalling-hosts.md)
 - [Remedies on trial: hand-overs, slow links and frozen tasks](remedies-on-trial.md)
 - [Why healthy tasks were given up at the start](starting-from-a-fresh-file.md)
 - [The bad night with everything in place, and the second copy's price](the-night-in-full.md)

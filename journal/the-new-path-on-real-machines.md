@@ -53,7 +53,7 @@ So each lever nearly doubles the rate. But `1ba85748` had made about 730 on all 
 
 - The one save, of 25.7 GB, took 68 s.
 - Machines were marked slow for answering 18 to 33 ms late, which ended three epochs.
-- Stalls were taken for a slow link. Going round it moved 64 shards in the middle of the save, which cost two fifths of the rate and a pause of 2 s.
+- Stalls were taken for a slow link. And 64 shards moved in the middle of the save, which cost two fifths of the rate and a pause of 2 s. We blamed the link for that, [but it was levelling](stalling-hosts.md).
 
 ## The last two runs
 

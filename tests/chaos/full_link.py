@@ -1,4 +1,4 @@
-"""Fills the queue before a worker for five seconds, as a save does, so that only short packets get through."""
+"""Fills the queue before a worker for five seconds, as a save does, so that only short packets pass."""
 
 import sys
 import time

@@ -3,7 +3,7 @@
 //! The leader `pings` every machine that has work. One that does not answer, while a step waits for it and could go on without
 //! it, is *suspected*. It keeps its connection, its chores and its copies, and the suspicion ends with its answer, so a false
 //! alarm costs only a change of plan. A task that its agent has found halted is suspected by the same rule. A machine that answers late, whose tasks stall or work slowly, or that has too many `outages`, is judged by
-//! the policy in `stragglers`, and a link between workers by the same measures in `links`. Where the remedy could do harm, the
+//! the policy in `stragglers`, and a link between workers by the same measures in `links`. No lag counts until it has cost as much as a change of plan (`probation`). Where the remedy could do harm, the
 //! pace of the steps has the last word (`trials`). Steps go on without the copies on a machine that hardly runs (`stutters`).
 
 mod congestion;
@@ -11,6 +11,7 @@ mod links;
 mod outages;
 mod penalty;
 mod pings;
+mod probation;
 mod stragglers;
 mod stutters;
 mod trials;
@@ -20,6 +21,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
+use stepwise_protocol::Slack;
 use stepwise_protocol::coverage::Probe;
 use stepwise_trace::lag::CRAWLING_LAG;
 
@@ -27,15 +29,18 @@ use self::congestion::Congestion;
 use self::links::{Link, Links};
 use self::outages::Outages;
 use self::pings::Pings;
+use self::probation::Probation;
+pub(super) use self::probation::cost_of_a_change;
 use self::stragglers::Stragglers;
 pub(super) use self::stragglers::{Finding, Symptom, outliers};
 pub(super) use self::stutters::Stutter;
 use self::stutters::Stutters;
 use self::trials::{Confidence, Evidence, Subject, Trials};
 pub(super) use self::trials::{MOST_LAGS_A_STEP, PaceSample};
+pub(super) use self::watch::Work;
 use crate::cluster::faults::Suspect;
 
-/// How long a ping may go unanswered. Healthy virtual machines have been seen to stall for 0.4 s.
+/// How long a ping may go unanswered. Healthy virtual machines have been seen to stall for 0.4 s. A large cluster's slack adds to it.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// The same, while many machines are answering late.
 const PATIENCE_IN_CONGESTION: Duration = Duration::from_secs(2);
@@ -51,6 +56,7 @@ pub(super) struct Health {
     pings: Pings,
     congestion: Congestion,
     outages: Outages,
+    probation: Probation<MachineId>,
     stragglers: Stragglers,
     stutters: Stutters,
     links: Links,
@@ -67,6 +73,8 @@ pub(super) struct Health {
     unheard: Vec<(Suspect, Duration)>,
     /// When all the false alarms so far will have worn off.
     wary_until: Duration,
+    /// The cluster's, as of the last tick.
+    slack: Slack,
 }
 
 impl Health {
@@ -198,6 +206,10 @@ impl Health {
     }
 
     fn congestion_patience(&self, now: Duration) -> Duration {
-        if self.congestion.is_widespread(now) { PATIENCE_IN_CONGESTION } else { PATIENCE }
+        self.slack.patience(if self.congestion.is_widespread(now) {
+            PATIENCE_IN_CONGESTION
+        } else {
+            PATIENCE
+        })
     }
 }

@@ -11,6 +11,7 @@ use stepwise_program::MachineId;
 use stepwise_trace::lag::{CRAWLING_LAG, stands_out};
 
 use super::penalty::Penalty;
+use super::probation::least_penalty;
 
 /// A lag that is this many times another is news: it calls for new plans, or takes a milder straggler's place.
 const FAR_WORSE: u32 = 2;
@@ -128,7 +129,12 @@ impl Stragglers {
                 taken_back += 1;
             }
             tracing::warn!(machine = %finding.machine, why = %finding, "a machine is slow");
-            let until = self.penalties.entry(finding.machine).or_default().impose(now);
+            let until = self
+                .penalties
+                .entry(finding.machine)
+                .or_default()
+                .impose(now)
+                .max(now + least_penalty(machines));
             self.current.insert(finding.machine, (finding, until));
             self.verdicts += 1;
         }

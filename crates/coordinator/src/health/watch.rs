@@ -21,6 +21,15 @@ const LAG_OF_AN_OUTAGE: Duration = Duration::from_millis(100);
 /// The most machines for which a plan's explanation says why it leaves them out.
 const IDLE_MACHINES_LISTED: usize = 24;
 
+/// What a machine has to do for one plan.
+#[derive(Clone, Copy, Debug)]
+pub struct Work {
+    /// How long each of its steps takes, as far as that is known.
+    pub step: Duration,
+    /// When one became overdue, if one has.
+    pub overdue_since: Option<Duration>,
+}
+
 impl Context {
     /// The stragglers that a step should do without, if it takes so many seconds when no machine is slow. Only those that compute
     /// cost it anything to leave.
@@ -59,20 +68,26 @@ impl Context {
         }
     }
 
-    /// `at_work` gives the machines that steps are waiting for, each with the time at which such a step became overdue.
+    /// `at_work` gives the machines that steps are waiting for.
     /// `is_held_up_by` says whether any steps would do better without a machine or a task that has been silent for so long.
     pub fn watch_health(
         &mut self,
-        at_work: impl Iterator<Item = (MachineId, Option<Duration>)>,
+        at_work: impl Iterator<Item = (MachineId, Work)>,
         is_held_up_by: impl Fn(&Self, Suspect, Duration) -> bool,
     ) {
-        self.send_pings(at_work);
+        let mut works = BTreeMap::new();
+        for (machine, work) in at_work {
+            let Work { step, overdue_since } = works.entry(machine).or_insert(work);
+            (*step, *overdue_since) = (work.step.min(*step), work.overdue_since.max(*overdue_since));
+        }
+        self.health.slack = self.slack();
+        self.send_pings(&works);
         self.health.silent_links = std::mem::take(&mut self.health.reported_silences);
         self.health.silent = self.find_silences();
         self.health.silent.append(&mut self.health.unheard);
         self.suspect_silent_machines(&is_held_up_by);
         self.suspect_silent_tasks(&is_held_up_by);
-        self.review_stragglers();
+        self.review_stragglers(|machine| works.get(&machine).map(|work| work.step));
     }
 
     /// Since when one of the machines and tasks that `is_needed` has been silent, if one is, and what to tell a client of it.
@@ -130,7 +145,7 @@ impl Context {
     pub fn note_ping_answered(&mut self, machine: MachineId) -> bool {
         let (health, now) = (&mut self.health, self.now);
         let round_trip = health.pings.answered(machine, now);
-        if round_trip.is_some_and(|round_trip| round_trip >= PATIENCE) {
+        if round_trip.is_some_and(|round_trip| round_trip >= health.congestion_patience(now)) {
             health.outages.note_machine(machine, now);
         }
         if round_trip.is_some_and(|round_trip| round_trip >= PATIENCE / 2) {
@@ -215,7 +230,7 @@ impl Context {
         }
     }
 
-    fn send_pings(&mut self, at_work: impl Iterator<Item = (MachineId, Option<Duration>)>) {
+    fn send_pings(&mut self, works: &BTreeMap<MachineId, Work>) {
         // A leader that may have lost its quorum keeps quiet, so that its agents look for another.
         if self.out.doubt(self.now) >= PATIENCE {
             return;
@@ -223,10 +238,7 @@ impl Context {
         let others =
             self.health.stragglers().map(|finding| finding.machine).chain(self.members.relays.watched());
         let mut watched = BTreeMap::from_iter(others.map(|machine| (machine, None)));
-        for (machine, overdue_since) in at_work {
-            let latest = watched.entry(machine).or_default();
-            *latest = overdue_since.max(*latest);
-        }
+        watched.extend(works.iter().map(|(&machine, work)| (machine, work.overdue_since)));
         // A ping does not wait for the log, so it could otherwise overtake the machine's welcome.
         watched.retain(|&id, _| {
             self.members.connection(id).is_some() && self.members.machines[id.index()].has_reported
@@ -291,7 +303,8 @@ impl Context {
         }
     }
 
-    fn review_stragglers(&mut self) {
+    /// `step` gives the time of the shortest step that is waiting for a machine.
+    fn review_stragglers(&mut self, step: impl Fn(MachineId) -> Option<Duration>) {
         let (health, connected, now) = (&mut self.health, &self.members.by_connection, self.now);
         health.outages.forget_old(now);
         let flapping = |&machine: &MachineId| (machine, LAG_OF_AN_OUTAGE * health.outages.count(machine));
@@ -313,10 +326,20 @@ impl Context {
         let stalled = findings.iter().map(|finding| finding.machine).collect();
         // In an overloaded cluster every machine is late now and then, and a few often are by chance.
         findings.extend(outliers(Symptom::LateAnswers, ping_lags, longest_trip / 2));
+        // Outages and traces are counted, and are found only once they have lasted.
+        let is_timed = |it: &Finding| matches!(it.symptom, Symptom::LateAnswers | Symptom::StalledTasks);
+        health
+            .probation
+            .review(findings.iter().filter(|it| is_timed(it)).map(|it| (it.machine, it.lag)), &step);
+        findings.retain(|it| {
+            !is_timed(it)
+                || health.straggler(it.machine).is_some()
+                || health.probation.has_failed(it.machine, it.lag, connected.len())
+        });
         let signs = findings.iter().filter_map(|finding| health.sign_of_stutter(finding)).collect();
         let has_taken_back = health.stragglers.review(findings, connected.len(), now);
         health.stutters.review(signs, |machine| health.stragglers.get(machine).is_some(), now);
-        self.find_slow_links();
+        self.find_slow_links(step);
         let late: Vec<_> = self.health.late_machines(&stalled).chain(self.health.links.slow()).collect();
         self.health.trials.review(&late, now);
         let have_links_changed = self.choose_avoided_links();

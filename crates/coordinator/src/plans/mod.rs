@@ -86,6 +86,8 @@ pub struct InstalledPlan<'a> {
     pub is_ready: bool,
     /// The time that each of its steps has taken lately, once that has been measured.
     pub step_seconds: Option<f64>,
+    /// What stands in for that until it has been measured.
+    pub expected_seconds: f64,
     pub last_commit: Duration,
 }
 
@@ -128,6 +130,7 @@ impl Plans {
                 route: entry.route()?,
                 is_ready: entry.is_ready(),
                 step_seconds: entry.tuning.pace.seconds,
+                expected_seconds: entry.tuning.expected_seconds(),
                 last_commit: entry.tuning.pace.last_commit,
             })
         })

@@ -142,9 +142,14 @@ impl Tuning {
         self.searched_lateness = forecast.lateness;
     }
 
-    /// The stragglers that it pays this step to do without. Until its pace is known, its forecast stands in for that.
+    /// How long the step takes when no machine is slow. Until its pace is known, its forecast stands in for that.
+    pub fn expected_seconds(&self) -> f64 {
+        self.usual_seconds.unwrap_or(self.forecast_seconds)
+    }
+
+    /// The stragglers that it pays this step to do without.
     pub fn stragglers_to_leave(&self, cx: &Context) -> Vec<Finding> {
-        cx.stragglers_to_leave(self.usual_seconds.unwrap_or(self.forecast_seconds))
+        cx.stragglers_to_leave(self.expected_seconds())
     }
 
     /// Whether a plan uses a straggler that has been found since it was made, or is due a search for another reason.

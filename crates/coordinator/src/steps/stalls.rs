@@ -16,6 +16,7 @@ use super::order::{Attempt, Slot};
 use super::requests::PendingRequest;
 use crate::cluster::faults::Suspect;
 use crate::context::Context;
+use crate::health::{Work, cost_of_a_change};
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
@@ -47,25 +48,27 @@ struct StalledAttempt<'a> {
 }
 
 impl Steps {
-    /// The machines of the plans that have steps to run, each with the time at which such a step became overdue, if one has.
-    pub fn machines_at_work(
-        &self,
-        plans: &Plans,
-        now: Duration,
-    ) -> impl Iterator<Item = (MachineId, Option<Duration>)> {
+    /// The machines of the plans that have steps to run.
+    pub fn machines_at_work(&self, plans: &Plans, now: Duration) -> impl Iterator<Item = (MachineId, Work)> {
         let waiting = plans.installed().filter_map(move |plan| Some((plan, self.waiting_since(plan, now)?)));
         // A plan that has been retired still runs the steps that it had.
         let is_retired = move |attempt: &&Attempt| {
             now - attempt.launched >= LEAST_OVERDUE
                 && plans.installed().all(|it| it.route.plan != attempt.route.plan)
         };
-        let retired = self.order.attempts().filter(is_retired).flat_map(|attempt| attempt.route.machines());
+        let retired = self.order.attempts().filter(is_retired).flat_map(move |attempt| {
+            let work = Work { step: now - attempt.launched, overdue_since: None };
+            attempt.route.machines().map(move |machine| (machine, work))
+        });
         let installed = waiting.flat_map(move |(plan, since)| {
             let usual = Duration::from_secs_f64(OVERDUE_FACTOR * plan.step_seconds.unwrap_or(0.0));
             let overdue_since = Some(since + usual + LEAST_OVERDUE).filter(|&overdue| overdue <= now);
-            plan.route.machines().map(move |machine| (machine, overdue_since))
+            let seconds = plan.step_seconds.unwrap_or(plan.expected_seconds);
+            let work =
+                Work { step: Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX), overdue_since };
+            plan.route.machines().map(move |machine| (machine, work))
         });
-        installed.chain(retired.map(|machine| (machine, None)))
+        installed.chain(retired)
     }
 
     /// Whether steps are waiting for something that has been silent for this long, and would do better to go on without it.
@@ -92,7 +95,8 @@ impl Steps {
     }
 
     /// Whether the running steps would end sooner if they started again, now that a plan does without some stragglers.
-    pub fn gain_by_starting_again(&self, adopted: &Adopted, now: Duration) -> bool {
+    pub fn gain_by_starting_again(&self, cx: &Context, adopted: &Adopted) -> bool {
+        let now = cx.now;
         let one_step = Duration::try_from_secs_f64(adopted.seconds).unwrap_or(Duration::MAX);
         let (mut gain, mut loss) = (Duration::ZERO, Duration::ZERO);
         for Slot { pending, attempt } in &self.order.slots {
@@ -104,7 +108,8 @@ impl Steps {
             loss =
                 loss.max((now - attempt.launched).min(if lag.is_some() { one_step } else { Duration::MAX }));
         }
-        gain > loss + COST_OF_AN_EPOCH
+        // They would wait for the new plan, which is otherwise installed while they run.
+        gain > loss + COST_OF_AN_EPOCH.max(cost_of_a_change(cx.members.by_connection.len()))
     }
 
     /// The running steps that need something silent, or that must follow such a step. Only each session's first of a plan is listed.

@@ -14,6 +14,7 @@ mod fence;
 mod first_values;
 mod health;
 mod histories;
+mod host_stalls;
 mod interleavings;
 mod kept_epochs;
 mod large_catalogs;

@@ -15,14 +15,14 @@ use crate::Input;
 use crate::shards::{Rehoming, Shift};
 
 /// Steps that take as long as the test says, on a cluster with two or more parameter machines.
-struct Job {
-    world: World,
-    client: Client,
+pub(super) struct Job {
+    pub world: World,
+    pub client: Client,
     steps: u32,
 }
 
 impl Job {
-    fn new(parameter_machines: usize, copies: u32) -> Self {
+    pub fn new(parameter_machines: usize, copies: u32) -> Self {
         let mut world = World::new();
         for machine in COMPUTE + 1..=parameter_machines {
             world.agents.push(Agent::default());
@@ -37,7 +37,7 @@ impl Job {
         self.step_with_stalls(step_ms, late, 150);
     }
 
-    fn step_with_stalls(&mut self, step_ms: u64, late: &[usize], stall_ms: u64) {
+    pub fn step_with_stalls(&mut self, step_ms: u64, late: &[usize], stall_ms: u64) {
         let world = &mut self.world;
         self.steps += 1;
         let call = world.submit(&mut self.client, &self.steps.to_string());
@@ -52,7 +52,7 @@ impl Job {
         world.take_launches();
     }
 
-    fn run_calmly(&mut self, steps: u32, step_ms: u64) {
+    pub fn run_calmly(&mut self, steps: u32, step_ms: u64) {
         (0..steps).for_each(|_| self.step(step_ms, &[]));
     }
 
@@ -81,13 +81,13 @@ impl Job {
         self.places().into_iter().flatten().collect()
     }
 
-    fn uses_link(&self, one: usize, other: usize) -> bool {
+    pub fn uses_link(&self, one: usize, other: usize) -> bool {
         let has_peer =
             |end: usize, peer: usize| self.world.agents[end].peers.contains(&MachineId(peer as u32));
         has_peer(one, other) && has_peer(other, one)
     }
 
-    fn report_slow_link(&mut self, from: usize, to: usize, is_never_prompt: bool) {
+    pub fn report_slow_link(&mut self, from: usize, to: usize, is_never_prompt: bool) {
         let link = SlowLink { peer: MachineId(to as u32), lag: millis(100), is_never_prompt };
         self.world.agents[from].slow_link = Some(link);
     }

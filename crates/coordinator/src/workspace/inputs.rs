@@ -286,7 +286,7 @@ impl Workspace {
                 if adopted.has_created_variables {
                     self.durability.note_change();
                 }
-                if self.steps.gain_by_starting_again(&adopted, cx.now) {
+                if self.steps.gain_by_starting_again(cx, &adopted) {
                     self.steps.break_epoch();
                 }
             }

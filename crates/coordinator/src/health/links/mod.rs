@@ -8,6 +8,7 @@ use std::time::Duration;
 use stepwise_program::MachineId;
 
 use super::penalty::Penalty;
+use super::probation::Probation;
 use super::trials::Evidence;
 
 /// A link's ends, the lower first.
@@ -17,6 +18,7 @@ pub type Link = (MachineId, MachineId);
 pub(super) struct Links {
     /// What has been found of each slow one, and the end of its penalty. Once plans go round it, it is no longer timed.
     slow: BTreeMap<Link, (Evidence, Duration)>,
+    probation: Probation<Link>,
     penalties: BTreeMap<Link, Penalty>,
     avoided: Vec<Link>,
     evacuated: Option<MachineId>,

@@ -1,6 +1,7 @@
 //! Finds the slow links, and chooses those to go round and the machine to evacuate.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use stepwise_program::MachineId;
 use stepwise_protocol::coverage::Probe;
@@ -8,6 +9,7 @@ use stepwise_protocol::coverage::Probe;
 use super::Link;
 use crate::context::Context;
 use crate::health::FLAPS;
+use crate::health::probation::least_penalty;
 use crate::health::trials::{Confidence, Evidence, Subject};
 
 /// If more links than this flap, or more than this are slow, it is the whole network that does.
@@ -15,14 +17,19 @@ const MOST_AVOIDED_LINKS: usize = 8;
 /// A machine's shards move away after this many recent failures of links that plans cannot go round. That can take minutes, so it
 /// takes more than any other remedy.
 const FLAPS_TO_EVACUATE: u32 = 2 * FLAPS;
+/// A link that is sometimes prompt is not blamed if the host of either end steals more than this share of its time.
+const STOLEN_SHARE_OF_A_STALLING_HOST: f32 = 0.1;
 
 impl Context {
     /// Finds the links that are slow. A machine that is slow or busy is late to all of its peers alike, so a link counts only if
     /// each of its ends finds the other far later than the rest.
-    pub(in crate::health) fn find_slow_links(&mut self) {
+    pub(in crate::health) fn find_slow_links(&mut self, step: impl Fn(MachineId) -> Option<Duration>) {
         let report = |id: MachineId| {
             let machine = self.members.machines.get(id.index()).filter(|it| it.connection.is_some())?;
             machine.health.slow_link.filter(|_| self.health.straggler(id).is_none())
+        };
+        let stalls = |id: MachineId| {
+            self.members.machines[id.index()].health.stolen_share > STOLEN_SHARE_OF_A_STALLING_HOST
         };
         let confirm = |&one: &MachineId| {
             let ours = report(one).filter(|it| one < it.peer)?;
@@ -30,22 +37,30 @@ impl Context {
             let is_never_prompt = ours.is_never_prompt && theirs.is_never_prompt;
             let confidence = if is_never_prompt { Confidence::Fair } else { Confidence::Low };
             let (subject, lag) = (Subject::Link(one, ours.peer), ours.lag.min(theirs.lag));
-            Some(((one, ours.peer), Evidence { subject, lag, confidence }))
+            // The two hosts that stall the most find each other the latest.
+            let is_to_blame = is_never_prompt || !(stalls(one) || stalls(ours.peer));
+            is_to_blame.then_some(((one, ours.peer), Evidence { subject, lag, confidence }))
         };
         let mut found: BTreeMap<_, _> = self.members.by_connection.values().filter_map(confirm).collect();
         if found.len() > MOST_AVOIDED_LINKS {
             found.clear();
         }
         let (links, now) = (&mut self.health.links, self.now);
+        let machines = self.members.by_connection.len();
+        let lags = found.iter().map(|(&link, evidence)| (link, evidence.lag));
+        links.probation.review(lags, |(one, other)| Some(step(one)?.max(step(other)?)));
         links.slow.retain(|link, (_, until)| now < *until || found.contains_key(link));
         links.penalties.retain(|_, penalty| !penalty.is_forgiven(now));
         for (link, evidence) in found {
             if let Some((earlier, _)) = links.slow.get_mut(&link) {
                 *earlier = evidence;
-            } else if links.slow.len() < MOST_AVOIDED_LINKS {
+            } else if links.slow.len() < MOST_AVOIDED_LINKS
+                && links.probation.has_failed(link, evidence.lag, machines)
+            {
                 let [one, other] = [link.0, link.1].map(|end| &self.ledger.machines[end.index()].name);
                 tracing::warn!(one, other, lag = ?evidence.lag, "a link is slow");
-                links.slow.insert(link, (evidence, links.penalties.entry(link).or_default().impose(now)));
+                let until = links.penalties.entry(link).or_default().impose(now);
+                links.slow.insert(link, (evidence, until.max(now + least_penalty(machines))));
             }
         }
     }

@@ -62,6 +62,7 @@ pub struct Agent {
     /// The last lease that it was given for each upload.
     pub leases: BTreeMap<UploadId, Duration>,
     pub task_lag: Duration,
+    pub stolen_share: f32,
     pub slow_link: Option<SlowLink>,
     pub plans: BTreeSet<stepwise_protocol::PlanId>,
     /// Those of its newest plan.
@@ -550,6 +551,7 @@ impl World {
             tasks: [task].into_iter().chain(idle).collect(),
             is_halting: self.agents[machine].downtime.is_mostly_down(),
             task_lag: self.agents[machine].task_lag,
+            stolen_share: self.agents[machine].stolen_share,
             slow_link: self.agents[machine].slow_link,
             unreachable: self.agents[machine].unreachable.clone(),
             ..Health::default()
