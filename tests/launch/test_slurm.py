@@ -93,7 +93,7 @@ def test_a_batch_job_replaces_its_own_steps(tmp_path):
         "    launches.survives_losses(cluster, lambda pid: os.kill(pid, 9))\n"
     )
     options = "--wait", "--nodes=3", "--exclusive", "--no-kill", "--output=job.log"
-    environment = os.environ | {"PYTHONPATH": str(Path(__file__).parent)}
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     done = subprocess.run(["sbatch", *options, script], cwd=tmp_path, env=environment)
     assert done.returncode == 0, (tmp_path / "job.log").read_text()
 
