@@ -1,0 +1,52 @@
+# Releasing 0.3
+
+## The time of `./check`
+
+A fresh clone took 2,517 s on 32 cores, where 1,800 are allowed. Pytest took 846. Most of the rest was builds, one after another, that each left most cores idle.
+
+| Option | Result |
+|---|---|
+| Build the package and run the linters beside Rust's tests, at low priority | Kept. Those tests mostly wait: one executable takes 42 s and uses 9 s of a core |
+| A module for each instruction set in `tensor::kernels::isa` | Kept. One thread had compiled 1,068 copies of kernels. The crate's release build went from 112 s to 41, in one run each, and `./check` compiles it three times |
+| Build the crates that the executable and the extension share only once | Not done. They differ in the features of 13 dependencies, and Cargo's option to unify those is unstable |
+| Run pytest beside Rust's tests, or with more workers | Not tried, since fault tests have deadlines. Ten more files of fault tests start early, chosen by guess. `target/pytest.xml` has each test's time |
+
+**The whole has not been timed on a quiet machine, so the limit is not shown to be met.** At a load of about 100, Rust's tests took 593 s to build and 456 s to run.
+
+## The checks
+
+All ran on an overloaded machine. `3010c2f5` raised the version. Changes to saves (`3486644a`) and to the health of links (`d09cea94`) came after it, and none of these checks has them.
+The golden files of messages were written between those two, and the second changes no message.
+
+| Check | Code | Result |
+|---|---|---|
+| A stopped cluster of `1ba85748` | `3010c2f5` | Its log and its store open whole |
+| A stopped cluster of `6402de0` | `3010c2f5` | Its store opens whole, in a folder and in S3. Its log is refused, with the remedy. Both are now tests |
+| `scripts/rehearse-upgrade` from `1ba85748` | `3010c2f5` | It lost none of 1,949 steps, and equals the serial run. The upgrade to a made-up next release was not run |
+| The guides' programs of `1ba85748` | `3010c2f5` | All seven run |
+| Its examples | `3010c2f5` | `movielens` and `nightly` run. **`dlrm` is refused,** since its ONNX file lacks the exporter's notes. The changelog says how to export it again |
+| `./run demo` on a fresh clone, and the demo after `pip install git+file://...` | The clone was made just after `3010c2f5` | Both pass. The install reused the clone's compiled dependencies |
+| `scripts/build-wheel`, which runs the demo outside the checkout | `e6f1f81f`, with the new version | Passes |
+| The tests of `scripts/check-torch` | `3010c2f5` | 1223 passed, 12 warnings |
+| `scripts/check-managers` | `3010c2f5` | 19 of 20 passed, and so did the last once its import path was mended |
+| `scripts/remove-rules` | `e6f1f81f` | All 33 removals are caught, in 30 minutes. The rarest fail 1 seed in 600 and 2 in 900 |
+| The same | Just after `3010c2f5` | The first 27 are caught. It was then stopped, to free the machine |
+
+Three tests were wrong, and no limit of theirs has changed:
+
+- The test of a golden store in S3 waited for `stepwise store clean` to be advised, which only 0.2's files need. It still does for those, and a later release's store must have nothing to clean.
+- The three pretend machines of the guide to plain machines shared one upload port, so two agents never started. Their error, "Address already in use", does not name the port.
+- The Slurm test's batch job could not import the tests' own modules.
+
+## Files as people save them
+
+We gave `stepwise convert` 72 variants of one CSV file, and `stepwise config` 25 of one TOML file. None was misread. The 19 and 4 that were refused are ambiguous or invalid.
+Dates that a spreadsheet has turned into numbers stay numbers.
+
+## What is not yet as planned
+
+- Imports still run in circles in 11 of the 23 crates. The coordinator's six parts are layered, but its lowest layer is one circle.
+- `durability` has its four folders and one function that deletes, but did not shrink: it has 4,618 lines. Its reconciler is several machines, and one of them calls that function.
+- The judge has one runner, record and list of faults, but each of its ten workloads has a checker of its own.
+- Three errors are still told apart or cut up by their text: S3's `NoSuchBucket`, the probe of a key in `_fit/loop.py`, and a refusal in `torch/_translate/translator.py`.
+- We found no code that is kept only for old programs. What names 0.2 reads or guards what it stored.
