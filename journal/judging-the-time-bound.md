@@ -96,3 +96,4 @@ The work that stops a step's clock now also stops those of its session's later c
 The other choice was to have the system fail the pin at 30 s. Its shard was then within reach, and had been for more than half of the time, so that error would have been needless.
 
 To compare the judges, we had the client wait 6 s longer and the leader 7 s. Of 600 seeds of `relapses` and `slices` from 1425000000, both failed the same 41.
+The new one is more lenient in this one case, and a second reader accepted it as such.

@@ -14,3 +14,18 @@ A core runs about 9.5 seeds a second over all families, so 200,000 take six core
 | `relapses` 1410021204 | A step committed after 36.2 s | Not changed. Its machine was frozen for the first 17.4 s. It then [shared its tasks with later steps](judging-the-time-bound.md#a-step-that-shares-its-tasks-with-later-ones), with no fault, which the judge does not excuse |
 
 At `7ec37ebc`, which has those changes, 3,000 seeds of all families from 1421000000 passed, and so did 600 of `relapses` from 1420000000.
+
+## On the release
+
+The aim was 200,000 fresh seeds of all families, and 50,000 of `backups` and `stores`. It was missed: 64,000 and 16,000 ran, on three commits, since fixes to saves and to health came after the first.
+
+| Commit | Families | First seed | Seeds | Failed |
+|---|---|---|---|---|
+| `5aa3a427` | All | 1430000000 | 16,000 | 0 |
+| `5aa3a427` | `backups`, `stores` | 1440000000 | 2,000 | 0 |
+| `3486644a` | `backups`, `stores` | 1440002000 | 6,000 | 0 |
+| `3486644a` | All | 1430016000 | 24,000 | 0 |
+| `d09cea94` | `backups`, `stores` | 1440008000 | 8,000 | 0 |
+| `d09cea94` | All | 1430040000 | 24,000 | 1 |
+
+- `uploads` 1430054377: a save was unconfirmed after 25 s, which the judge puts down to [the known issue](bugs/small_saves_crawl_on_a_slow_store.md).
