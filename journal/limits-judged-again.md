@@ -30,7 +30,7 @@ general trace's own shapes are untrue, so it would refuse right programs.
 | A crash before a thread that a callback started has written | The write was never confirmed, and `on_result` is stated not to be called for committed batches. A pool's thread cannot be told from any other client. The loss of a confirmed write raises |
 | The batches of a loop whose program has ever been killed, and that is not resumed | It cannot be told from one that is about to resume. To raise would stop every job that shares a table whenever their machines restart together. Nothing said that they were saved, and the other loop warns. The same holds if the log is lost before a manifest has followed a loop's exception |
 | A write through `.data` to a weight on the meta device | The module pickles to the same bytes without it, and PyTorch loses it too |
-| Two traces that work along the same axes, and whose operands agree on six sets of made-up inputs | This is still evidence and not proof. It would take a length that differs as a number, and that meets only zeroes. No such program is known |
+| Two traces that work along the same axes, and whose operands agree on six sets of made-up inputs | This is still evidence and not proof. It would take a length that differs as a number, and that meets only zeroes. [Such a program was found later](bugs/torch_squeezed_length_hides_behind_zeroes.md) |
 | Fused attention, layer norm and GELU | They are in the graph, so the step is other work. A loop begun with the old formula of GELU and resumed with the new raised `KeyConflict`, said how to go on, and changed nothing |
 | With `only_new`, a sorted copy of rows beside their original, when the dataset names both | The dataset then holds them twice, for any reader |
 

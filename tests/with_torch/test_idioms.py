@@ -10,6 +10,7 @@ import itertools
 import numpy as np
 import pytest
 import torch
+from known_issues import expect_fixed, known_issue
 from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint
@@ -573,6 +574,24 @@ def test_made_up_values_do_not_hide_what_one_row_changes(function, skipped):
     np.testing.assert_allclose(step.run({"x": x, "ids": ids}).value, module(x, ids), rtol=1e-5)
     with pytest.raises(sw.StepFailed, match="lengths"):
         step.run({"x": x[: skipped + 1], "ids": ids[: skipped + 1]})
+
+
+@known_issue("torch_squeezed_length_hides_behind_zeroes")
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x, ids: (x * (ids > 100)).sum() / x.squeeze().size(0),
+        lambda x, ids: (x - 5).relu().sum() / x.squeeze().size(0),
+    ],
+)
+def test_zeroes_do_not_hide_a_length_that_one_row_changes(function):
+    g, module = sw.Graph(), Function(function)
+    model = sw.torch.load(module, (torch.ones(8, 4), torch.full((8, 4), 200)), g)
+    step = sw.serial().compile(model(g.input("x", (None, 4)), g.input("ids", (None, 4), "int64")))
+    x, ids = torch.tensor([[6.0, 7, 8, 9]]), torch.full((1, 4), 200)
+    with contextlib.suppress(sw.StepFailed):
+        found, expected = step.run({"x": x, "ids": ids}).value, module(x, ids).item()
+        expect_fixed(found == expected, f"it gave {found}, where PyTorch gives {expected}")
 
 
 @pytest.mark.parametrize(
