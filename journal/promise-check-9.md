@@ -57,4 +57,4 @@ Each of those eight was already explained:
 | 170 | Repairing a plan with its relays kept in place changes no bit | Not exercised on purpose |
 | 171 | A link that other traffic fills is not taken for cut | Not exercised: it came later |
 
-The changes to existing tests had [a second reading](tests-that-changed-for-0.3.md).
+The changes to existing tests had [a second reading](tests-that-changed-late-in-0.3.md).
