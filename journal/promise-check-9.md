@@ -3,7 +3,7 @@
 Someone who wrote none of the product repeated part of [the eighth check](promise-check-8.md) on `6ff826d9`, a candidate for 0.3.0, and added rows 163 to 171.
 Every node was a process of its own, on 20 cores of a box whose load was between 50 and 410. "Held" speaks only for the cases that were recorded.
 
-The judge found no violation in 16 runs with 215 entries in their logs of faults, and the longest wait was 25.1 s. No run was repeated. One probe got a wrong value from a PyTorch module, and that is open.
+The judge found no violation in 16 runs with 215 entries in their logs of faults, and the longest wait was 25.1 s. No run was repeated. One probe got a wrong value from a PyTorch module.
 
 **This was not the final code.** Four later commits, `569c914d` to `d09cea94`, change how lags and full links are judged. No run here had them.
 
@@ -11,7 +11,7 @@ The judge found no violation in 16 runs with 215 entries in their logs of faults
 
 | Row | What happened | Now |
 |--:|---|---|
-| 71 | A module that divides a masked sum by `x.squeeze().size(0)` gave 30 for a batch of one row, where PyTorch gives 7.5 | [Open](bugs/torch_squeezed_length_hides_behind_zeroes.md) |
+| 71 | A module that divides a masked sum by `x.squeeze().size(0)` gave 30 for a batch of one row, where PyTorch gives 7.5 | [Fixed since](bugs/torch_squeezed_length_hides_behind_zeroes.md) |
 
 ## What ran
 

@@ -10,7 +10,6 @@ import itertools
 import numpy as np
 import pytest
 import torch
-from known_issues import expect_fixed, known_issue
 from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint
@@ -576,22 +575,30 @@ def test_made_up_values_do_not_hide_what_one_row_changes(function, skipped):
         step.run({"x": x[: skipped + 1], "ids": ids[: skipped + 1]})
 
 
-@known_issue("torch_squeezed_length_hides_behind_zeroes")
 @pytest.mark.parametrize(
     "function",
     [
         lambda x, ids: (x * (ids > 100)).sum() / x.squeeze().size(0),
         lambda x, ids: (x - 5).relu().sum() / x.squeeze().size(0),
+        lambda x, ids: (x - 5).relu().clamp(max=x.squeeze().size(0)).sum(),
+        lambda x, ids: x[ids > 100].sum() / x.squeeze().size(0),
+        lambda x, ids: (x - 5).relu().squeeze()[0].sum(),
+        lambda x, ids: (ids // 100).squeeze()[0].sum() + x.sum(),
+        lambda x, ids: (ids > 100).squeeze()[0].sum() + x.sum(),
+        lambda x, ids: (x - 5).relu().flatten()[: x.squeeze().size(0)].sum(),
+        lambda x, ids: ((x - 5).relu().squeeze().flip(0) * x).sum(),
+        lambda x, ids: ((x - 5).relu().squeeze().unsqueeze(1) * torch.arange(16.0).view(4, 4)).sum(),
+        lambda x, ids: ((x - 5).relu().squeeze().unsqueeze(1) + (x - 5).relu().squeeze()[None]).sum(),
     ],
 )
-def test_zeroes_do_not_hide_a_length_that_one_row_changes(function):
+def test_zeroes_do_not_hide_what_one_row_changes(function):
     g, module = sw.Graph(), Function(function)
     model = sw.torch.load(module, (torch.ones(8, 4), torch.full((8, 4), 200)), g)
     step = sw.serial().compile(model(g.input("x", (None, 4)), g.input("ids", (None, 4), "int64")))
-    x, ids = torch.tensor([[6.0, 7, 8, 9]]), torch.full((1, 4), 200)
-    with contextlib.suppress(sw.StepFailed):
-        found, expected = step.run({"x": x, "ids": ids}).value, module(x, ids).item()
-        expect_fixed(found == expected, f"it gave {found}, where PyTorch gives {expected}")
+    x, ids = torch.arange(6.0, 18).view(3, 4), torch.full((3, 4), 200)
+    np.testing.assert_allclose(step.run({"x": x, "ids": ids}).value, module(x, ids), rtol=1e-5)
+    with pytest.raises(sw.StepFailed, match="lengths"):
+        step.run({"x": x[:1], "ids": ids[:1]})
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ short shapes. If one gives another shape, the module is traced for that length, 
 their forms nearly always differ, but their results need not, as when a module ends in `squeeze()`.
 
 Made-up values can hide a difference, so equal results are not enough. The programs must also work along the
-same axes, and give the same operands to every operation that could hide one.
+same axes, and agree on all that `gates` shows.
 """
 
 from __future__ import annotations
@@ -14,7 +14,6 @@ import contextlib
 import contextvars
 import itertools
 import math
-import re
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
@@ -29,18 +28,15 @@ from stepwise.torch._capture.arguments import Spec
 from stepwise.torch._capture.convert import length_of
 from stepwise.torch._capture.shapes import Shaped, TracedCall, map_leaves, shapes_in
 from stepwise.torch._capture.untraced import pytorch_raises
-from stepwise.torch._program import Expression, Node, Program, Ref, Type, UnsupportedModel, evaluate, refs_in
+from stepwise.torch._program import Expression, Program, Type, UnsupportedModel, evaluate, refs_in
 from stepwise.torch._translate.rules import Context
 from stepwise.torch._translate.rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._translate.translator import translate
+from stepwise.torch._verify.gates import LAYOUT, arguments_of, showing_gates
 from stepwise.torch._verify.inputs import lengths_in, placeholders
 from stepwise.torch._weights import Weight, dtype_name, to_array
 
 _LOOKUPS = (*TABLE_OPERATIONS, "aten.index.Tensor", "aten.index_select.default", "aten.sym_size.int")
-_LAYOUTS = r"alias|cat|clone|expand|permute|select|slice|squeeze|unsqueeze|view|sym_\w+|_assert\w+"
-# Programs that agree use these differently. Any other operation is a gate, which may hide a difference.
-_TRANSPARENT = re.compile(rf"aten\.({_LAYOUTS}|add|addmm|bmm|index|index_select|item|mm|sum)\..*")
-_LAYOUT = re.compile(rf"aten\.({_LAYOUTS})\..*")
 # The lengths at which a slice such as `x[1:]`, `x[::2]` or `x[3:]` may have one element.
 _SLICED_TO_ONE = range(2, 6)
 # Programs are not run if the weights that they use whole have more elements than this.
@@ -165,22 +161,10 @@ def agree(
     (named, worked), (exact_named, exact_worked) = _axes(general, specs), _axes(exact, specs)
     if not (named <= exact_worked and exact_named <= worked):
         return False
-    general, exact = _showing_gates(general), _showing_gates(exact)
+    shapes = [spec.shape for spec in specs]
+    general, exact = (showing_gates(it, lengths_in(it, shapes)) for it in (general, exact))
     # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
     return contextvars.Context().run(_agree, general, exact, arguments, specs, weights)
-
-
-def _showing_gates(program: Program) -> Program:
-    """Also returns what goes into each gate, since the made-up values may all fall on one of its sides."""
-    tensors = {it.name: it.result for it in program.nodes if isinstance(it.result, Type)}
-    masks = {name for name, ty in (tensors | program.inputs).items() if ty.dtype == "bool"}
-
-    def is_gate(node: Node) -> bool:
-        selects = node.op == "aten.index.Tensor" and not masks.isdisjoint(refs_in(node.args[1]))
-        return selects or not _TRANSPARENT.fullmatch(node.op)
-
-    operands = refs_in([node.args for node in filter(is_gate, program.nodes)])
-    return program._replace(outputs=[*program.outputs, *(Ref(name) for name in operands if name in tensors)])
 
 
 def _axes(program: Program, specs: Sequence[Spec]) -> tuple[Counter[Any], Counter[Any]]:
@@ -193,11 +177,11 @@ def _axes(program: Program, specs: Sequence[Spec]) -> tuple[Counter[Any], Counte
     named, worked = Counter[Any](), Counter[Any]()
     for node in program.nodes:
         operand = types.get(next(iter(refs_in(node.args)), ""))
-        if not isinstance(operand, Type) or not node.op.startswith("aten.") or _LAYOUT.fullmatch(node.op):
+        if not isinstance(operand, Type) or not node.op.startswith("aten.") or LAYOUT.fullmatch(node.op):
             continue
-        _, name, overload = node.op.split(".")
-        schema = getattr(getattr(torch.ops.aten, name), overload)._schema
-        given = dict(zip((it.name for it in schema.arguments), node.args, strict=False))
+        name, given = node.op.split(".")[1], arguments_of(node)
+        if "dims" in given:
+            given["dim"] = given["dims"]
         # A length that depends on the data counts for 1, as it is when one row is selected.
         shape = [1 if (n := evaluate(it, lengths)) is None else n for it in operand.shape]
         if "dim" not in given or not shape or 0 in shape:
@@ -253,9 +237,10 @@ def _used_whole(program: Program) -> set[str]:
 
 
 def _made_up_weight(g: sw.Graph, name: str, tensor: torch.Tensor) -> sw.Variable:
-    """Parameters are random, since first values such as zeroes would hide a difference."""
+    """Parameters and buffers of zeroes are random, since their first values could hide a difference."""
     init: Any = 0
-    if not tensor.is_meta and not isinstance(tensor, torch.nn.Parameter):
+    is_buffer = not tensor.is_meta and not isinstance(tensor, torch.nn.Parameter)
+    if is_buffer and tensor.any():
         init = to_array(tensor)
     elif tensor.is_floating_point() and tensor.ndim > 1:
         init = sw.init.normal(std=1 / math.sqrt(max(1, tensor.shape[1:].numel())))
