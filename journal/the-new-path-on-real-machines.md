@@ -59,3 +59,19 @@ So each lever nearly doubles the rate. But `1ba85748` had made about 730 on all 
 
 **Questions.** On 300 machines, with the saves' pace and the false alarms mended, what does the job make with a save every 30 s, and do its records equal their replays?
 On 1,000, once: how soon is the first step, what is the rate with and without the delay, and is a step lost when 5% of the compute machines and then the leader die?
+
+### 500 machines, at `ca17c6e2`
+
+No more than 500 could be had. That build was 0.3.0 with its last fixes to saves and health. There were 80 parameter and 400 compute machines of 2 cores, with 10 tasks each, and the store had 16 machines of 8 cores.
+Shards were of 50 MB, a save was asked for every 30 s, and 16 steps were in flight. Each is one run, start included.
+
+| | Steps a minute | First step, s | Saves | Longest pause, s | Steps in each 5 s |
+|---|---|---|---|---|---|
+| The job as it is, on all tasks, for 55 s | 488 | 4.9 | 1 | 0.48 | 24, 44, 32, 35, 43, 38, 48, 37, 46, 51, 53 |
+| A delay of 2, on the planner's 1,890 tasks, for 55 s | 2,022 | 3.2 | 1 | 0.14 | 107, 186, 169, 184, 158, 159, 166, 190, 182, 174, 176 |
+| A delay of 2, on all tasks, for 100 s with faults | 969 | 3.9 | 2 | 1.29 | |
+
+In the last run 20 compute machines lost power, which paused it for 0.93 s, and then the leader was killed, for 1.29 s. It lost no step. No machine or link was blamed wrongly in any run.
+
+**The three records were lost before their replays had ended,** so these runs are not shown to equal a serial one. The figures are from notes taken at the time.
+That leaves the questions about 300 machines, and one more: does a run of this size with those faults equal its replay?
