@@ -8,6 +8,6 @@ and every running step was charged with that as with a fault.
 
 **Fix.** Opening a session no longer ends the epoch. Its aborted slots can never commit, and are cleared as a cancelled step's are. The barriers of its old connection are taken out of the order.
 
-**Test.** `a_long_step_finishes_beside_a_session_that_keeps_reconnecting`, in the coordinator's `tests/stalls.rs`.
+**Test.** `a_long_step_finishes_beside_a_session_that_keeps_reconnecting`, in the coordinator's `tests/stalls/bystanders.rs`.
 
 **Cost.** A session that reconnects with steps running may have to wait for another's twice restarted step, as it does after a cancel.

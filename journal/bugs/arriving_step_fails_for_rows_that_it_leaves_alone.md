@@ -20,4 +20,4 @@ But a step can need a machine for more than its rows. With the machine killed, t
 
 The first three were mended in turn, and the fix was given up at the last two. The leader could instead be sent a step's ids ahead of its other feeds, and judge it as it does one that has arrived. That was not tried.
 
-**Test.** `an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows`, in the coordinator's `tests/stalls.rs`, is expected to fail.
+**Test.** `an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows`, in the coordinator's `tests/stalls/slow_links.rs`, is expected to fail.

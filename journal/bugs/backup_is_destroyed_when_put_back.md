@@ -12,7 +12,7 @@ with no log takes the older manifest if the newest lacks its history. Holding ma
 stopped steps and sessions, and would not have covered a store that goes back just before the write. [A deletion](deletion_lands_in_a_backup.md) that is already on its way can still
 land in a backup, since no store deletes conditionally on another object.
 
-**Test.** In the coordinator's `tests/repairs.rs`: `a_cluster_that_starts_on_a_backup_goes_back_to_it_and_says_so`,
+**Test.** In the coordinator's `tests/repairs/going_back.rs`: `a_cluster_that_starts_on_a_backup_goes_back_to_it_and_says_so`,
 `a_backup_stays_whole_for_as_long_as_nothing_replaces_it`, `a_sweep_deletes_nothing_from_a_backup_that_came_back_before_its_listing`, and
 `whenever_the_store_goes_back_and_whatever_follows_the_best_that_is_left_is_loaded`, which puts the store back before each call of a save and adds
 each of five faults at each later call.

@@ -13,6 +13,6 @@ tells it from one on a busy machine. A machine that runs for most of the time is
 
 The simulator's judge is stricter. It never forgets a second in which no task computed, so it would refuse a step that sat out 30 s of freezes in the course of 100 s. It is unchanged, and its steps are seldom that long.
 
-**Test.** `a_long_step_outlasts_any_number_of_silences_while_its_machines_run_for_most_of_the_time`, in the coordinator's `tests/stalls.rs`.
+**Test.** `a_long_step_outlasts_any_number_of_silences_while_its_machines_run_for_most_of_the_time`, in the coordinator's `tests/stalls/silences.rs`.
 
 **Cost.** Each stall in the answer to a ping says how long it counts for. A step whose machine is silent for a little under half of the time takes nearly twice as long, and gets no error.

@@ -10,4 +10,4 @@ A `move` of the frozen shard behind that feed had its error only after 54 s. Not
 **Fix.** A read now names its rows when it asks for its snapshot, and is charged only for their shards. A large feed [goes around the leader](../parcels.md), so the calls behind it reach the leader at once.
 A save is of the whole workspace, so it still counts as needing every shard. So does a read while it is itself on a thin link, which is [the arriving step's issue](arriving_step_fails_for_rows_that_it_leaves_alone.md).
 
-**Test.** `a_read_behind_a_long_step_is_not_failed_by_another_variables_shard`, in the coordinator's `tests/stalls.rs`.
+**Test.** `a_read_behind_a_long_step_is_not_failed_by_another_variables_shard`, in the coordinator's `tests/stalls/bystanders.rs`.

@@ -21,7 +21,7 @@ Three fresh seeds still fail the judge, as they did before. In each the call suc
 - In 504128 a pin waits behind its session's steps, which go round a link that keeps being cut. The judge takes any cut link of a shard's machine for that shard's being out of reach.
 - In 505305 a shard is out of reach for 11 s, and then another session's failed step restarts the step after 12 s. It commits after 34 s. The judge excuses only one attempt for each fault.
 
-**Test.** In the coordinator's `tests/stalls.rs`: `the_freeze_that_ends_an_attempt_does_not_make_it_a_long_one`,
+**Test.** In the coordinator's `tests/stalls`: `the_freeze_that_ends_an_attempt_does_not_make_it_a_long_one`,
 `a_save_is_stalled_behind_a_step_whose_link_keeps_stalling_in_one_direction`,
 `a_read_is_stalled_by_a_silent_task_that_has_yet_to_say_what_it_holds`, `another_sessions_small_load_does_not_excuse_a_silent_machine` and
 `a_step_is_stalled_behind_a_reader_that_waits_for_a_stalled_step`.

@@ -15,4 +15,4 @@ that steps of over 2 s lost to aborted slots from 2,478 s to 1,787 s. Two more r
 
 A real fix undoes or stops one step without ending the epoch, which tasks cannot yet do.
 
-**Test.** `another_sessions_cancels_do_not_make_a_step_of_twelve_seconds_take_thirty`, in the coordinator's `tests/stalls.rs`, is expected to fail.
+**Test.** `another_sessions_cancels_do_not_make_a_step_of_twelve_seconds_take_thirty`, in the coordinator's `tests/stalls/bystanders.rs`, is expected to fail.

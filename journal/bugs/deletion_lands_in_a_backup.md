@@ -40,7 +40,7 @@ still failed, since a write that is repeated after a reset connection need not b
 
 **Cost.** A deletion from a folder makes and removes one folder, and renames each file. A master that dies meanwhile leaves that folder for an hour.
 
-**Test.** In the coordinator's `tests/repairs.rs`, `a_deletion_that_is_on_its_way_spares_a_backup_that_comes_back` and `so_does_one_whose_manifest_lands_in_the_backup_a_second_time` are expected to fail, and `no_deletion_from_a_folder_lands_in_a_backup_that_comes_back` passes.
+**Test.** In the coordinator's `tests/repairs/late_requests.rs`, `a_deletion_that_is_on_its_way_spares_a_backup_that_comes_back` and `so_does_one_whose_manifest_lands_in_the_backup_a_second_time` are expected to fail, and `no_deletion_from_a_folder_lands_in_a_backup_that_comes_back` passes.
 `a_backup_that_comes_back_after_the_last_look_loses_nothing`, in `checkpoint`, has a real folder.
 The simulator leaves out just these deletions: those that reach the store after a backup has come back, if the leader's last listing of their files or of
 their workspace's manifests was made before that. Every other deletion takes effect, unless a real master's own look at a bucket would spare it.

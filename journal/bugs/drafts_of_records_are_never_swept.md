@@ -8,6 +8,6 @@
 except the order of deletions, which now does. A swap no longer leaves any, since [a write ends in the folder in which it began](folder_that_stands_in_for_a_moment_is_believed.md).
 The draft of the identity, a fence or a tombstone may still stay if its writer dies. Nothing reads it, and it is small.
 
-**Test.** `listing_and_deleting_go_by_prefix`, in `checkpoint`, which used to expect the draft to be hidden. In the coordinator's `tests/repairs.rs`, `the_drafts_of_records_are_swept` and the one after it.
+**Test.** `listing_and_deleting_go_by_prefix`, in `checkpoint`, which used to expect the draft to be hidden. In the coordinator's `tests/repairs/leftovers.rs`, `the_drafts_of_records_are_swept` and the one after it.
 
 **Cost.** None.

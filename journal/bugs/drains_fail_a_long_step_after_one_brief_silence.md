@@ -10,6 +10,6 @@ now and then, costs a step nothing at a drain. A machine that has been stopped i
 
 Counting only the step's own silences was tried first, and brought the late errors back. A drain that gathers a reader's shards leaves it 0.85 s of a link that goes on stalling, which is as much as one brief freeze.
 
-**Test.** `a_long_step_outlasts_one_drain_after_another_after_one_brief_freeze`, in the coordinator's `tests/stalls.rs`, with one freeze or a few.
+**Test.** `a_long_step_outlasts_one_drain_after_another_after_one_brief_freeze`, in the coordinator's `tests/stalls/drains.rs`, with one freeze or a few.
 
 **Cost.** At first [drains could still fail a step that would have outlasted its silences](drains_fail_a_long_step_beside_silences_that_it_would_outlast.md). That entry has the present rule.

@@ -8,6 +8,6 @@ So did a step that had met one freeze of 0.8 s, while a task hung that it had ne
 **Fix.** The leader remembers each route on which a silence has held a step up, and goes on adding up that route's silences after the step has left it. Drains are charged only if those reach the 19 s at which
 the step would have failed there. The sentence is gone from the list of stalls.
 
-**Test.** `a_long_step_outlasts_drains_beside_silences_that_it_would_outlast_without_them` and the test after it, in the coordinator's `tests/stalls.rs`.
+**Test.** `a_long_step_outlasts_drains_beside_silences_that_it_would_outlast_without_them` and the test after it, in the coordinator's `tests/stalls/drains.rs`.
 
 **Cost.** None measured. A step on a machine that is silent for less than half of the time now waits until the drains are over, as any other does.

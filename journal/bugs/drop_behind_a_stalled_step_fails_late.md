@@ -8,6 +8,6 @@ The same went for a reshard.
 **Fix.** A drop or a reshard that gives way is stalled while all the restarted steps ahead of it are.
 
 **Test.** `a_drop_is_stalled_while_the_step_that_it_waits_for_is`, and
-`a_reshard_is_stalled_while_the_step_that_it_waits_for_is_and_is_not_refused_for_that`, in the coordinator's `tests/stalls.rs`. The seed passes too.
+`a_reshard_is_stalled_while_the_step_that_it_waits_for_is_and_is_not_refused_for_that`, in the coordinator's `tests/stalls`. The seed passes too.
 
 **Cost.** None.

@@ -7,6 +7,6 @@
 **Fix.** Only the attempts that use the variable are withdrawn and charged, and the end of the epoch waits for a protected step that is ahead of them.
 [A long step that uses the variable itself](drops_of_its_own_variable_wear_a_long_step_out.md) needed more.
 
-**Test.** `a_long_step_finishes_beside_drops_of_a_variable_that_another_step_is_using`, in the coordinator's `tests/stalls.rs`.
+**Test.** `a_long_step_finishes_beside_drops_of_a_variable_that_another_step_is_using`, in the coordinator's `tests/stalls/drops.rs`.
 
 **Cost.** The withdrawn steps wait for the protected one, as the steps behind a failed step do.

@@ -6,6 +6,6 @@
 
 **Fix.** `Steps::give_up` leaves the failed step and its followers as aborted slots, like any that fails by its own fault. A failure that must wait for such a slot is a stall, so the trainer still has its errors in time.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `a_long_step_finishes_beside_a_session_whose_data_keeps_failing`.
+**Test.** In the coordinator's `tests/stalls/bystanders.rs`, `a_long_step_finishes_beside_a_session_whose_data_keeps_failing`.
 
 **Cost.** Once its data is back, the trainer may have to wait for the protected step.

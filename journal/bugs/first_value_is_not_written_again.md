@@ -9,5 +9,5 @@ gave `CheckpointError`.
 the shards. A value that neither the store nor any shard has is still lost, and the variable must be dropped and made again.
 It no longer holds up the repair of the other variables. The scrub reads those first values too.
 
-**Test.** In the coordinator's `tests/repairs.rs`: `a_first_value_that_went_with_the_store_is_saved_from_the_shards` and
+**Test.** In the coordinator's `tests/repairs/rewrites.rs`: `a_first_value_that_went_with_the_store_is_saved_from_the_shards` and
 `a_first_value_that_is_lost_for_good_holds_up_no_repair_of_the_other_variables`.

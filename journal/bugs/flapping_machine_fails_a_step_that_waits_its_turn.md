@@ -7,4 +7,4 @@
 
 **Fix.** A wait for a turn is charged only after a fault that ended the epoch. A step that waits for its own plan or shards is charged after any fault, as before.
 
-**Test.** `a_step_waits_behind_long_ones_beside_a_flapping_machine_that_none_of_them_uses`, in the coordinator's `tests/stalls.rs`.
+**Test.** `a_step_waits_behind_long_ones_beside_a_flapping_machine_that_none_of_them_uses`, in the coordinator's `tests/stalls/bystanders.rs`.

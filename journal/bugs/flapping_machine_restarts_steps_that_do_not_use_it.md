@@ -12,7 +12,7 @@ a first write to a variable that has a shard there. Shards fail over from it wit
 
 [A step that waited for its turn](flapping_machine_fails_a_step_that_waits_its_turn.md) needed more.
 
-**Test.** `a_long_step_finishes_beside_a_flapping_machine_that_it_does_not_use` and the tests beside it, in the coordinator's `tests/stalls.rs`. Its `tests/kept_epochs.rs` has a case for each condition, which
+**Test.** `a_long_step_finishes_beside_a_flapping_machine_that_it_does_not_use` and the tests beside it, in the coordinator's `tests/stalls/bystanders.rs`. Its `tests/kept_epochs.rs` has a case for each condition, which
 fails if that is removed: an attempt or an aborted slot on the machine, a first write that is running or ready, a reshard, and a copy that is back but unconfirmed.
 
 **Cost.** If only a flapping machine could take a shard's second copy, the shard goes without one until such a step ends.

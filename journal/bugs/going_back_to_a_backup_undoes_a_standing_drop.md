@@ -9,6 +9,6 @@ loss names it in `undone_drops`, and it can be dropped again.
 **Fix.** The ledger [remembers the step that each drop followed](replay_uses_the_successor_of_an_unsaved_variable.md), even once no kept checkpoint has the variable.
 A drop stands if that is the step of the checkpoint which the fault goes back to.
 
-**Test.** `going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps`, in the coordinator's `tests/repairs.rs`.
+**Test.** `going_back_to_a_backup_undoes_no_drop_that_came_before_the_lost_steps`, in the coordinator's `tests/repairs/going_back.rs`.
 
 **Cost.** That of the list. A drop that several thousand later ones have pushed out of it is undone and named, as before.

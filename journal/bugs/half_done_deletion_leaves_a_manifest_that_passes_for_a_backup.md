@@ -12,7 +12,7 @@ wrote a manifest, so without a mark the last of each earlier leader's begins a b
 A deletion must also know of the mark. So only the last proven manifest is marked, no inspection begins meanwhile, and the mark counts only if the next fence is still absent after it.
 Once a deletion has failed, a save waits only for [its mark](late_manifest_passes_for_a_backup.md), until one succeeds. Making inspections wait for that deletion was tried first, and failed every save behind one that hung.
 
-**Test.** In the coordinator's `tests/repairs.rs`: `nor_after_a_deletion_of_leftovers_that_was_cut_short`, and `a_save_is_acknowledged_by_no_mark_whose_manifest_a_later_deletion_may_take_first`
+**Test.** In the coordinator's `tests/repairs`: `nor_after_a_deletion_of_leftovers_that_was_cut_short`, and `a_save_is_acknowledged_by_no_mark_whose_manifest_a_later_deletion_may_take_first`
 with the four after it. In `master`: `a_manifest_that_tells_leftovers_from_a_backups_outlasts_them`.
 
 **Cost.** A listing and a round of deletions for each further batch, which a save waits for. There is only one batch unless an earlier deletion has failed or been cut short.

@@ -6,6 +6,6 @@
 
 **Fix.** The leader keeps the holders by task. Any other task enters the present epoch when it starts again, as those of a compute machine always have.
 
-**Test.** `a_long_step_finishes_beside_an_idle_task_of_its_machine_that_keeps_crashing`, in the coordinator's `tests/stalls.rs`. The seed passes too.
+**Test.** `a_long_step_finishes_beside_an_idle_task_of_its_machine_that_keeps_crashing`, in the coordinator's `tests/stalls/bystanders.rs`. The seed passes too.
 
 **Cost.** None.

@@ -17,7 +17,7 @@ A link that really brings nothing for half a second or more at a time is still s
 at 300 kbit/s to the leader and at 1,200 between machines, and succeeded at 600 and 2,000. A queue of seconds that a machine's other connections fill can silence its link to the leader too. [Clients had faults of their own.](clients_thin_link_passes_for_silence.md)
 
 **Test.** `test_the_leader_keeps_a_machine_that_is_taking_a_large_feed`, in `tests/cluster/test_thin_links.py`. `a_long_step_goes_on_while_its_feed_holds_up_its_machines_heartbeats` and
-`a_step_fails_in_time_on_a_frozen_machine_whose_kernel_goes_on_taking_its_feed`, in the coordinator's `tests/stalls.rs`. `what_arrives_beyond_a_lost_packet_is_progress`, in `transport::connection`.
+`a_step_fails_in_time_on_a_frozen_machine_whose_kernel_goes_on_taking_its_feed`, in the coordinator's `tests/stalls/slow_links.rs`. `what_arrives_beyond_a_lost_packet_is_progress`, in `transport::connection`.
 `a_peer_that_sends_nothing_is_kept_for_as_long_as_it_takes_a_backlog`, in `crates/fabric/tests/mesh.rs`. With real processes, a step whose machine was frozen or cut off in the middle of its feed failed 12 to 19 s later.
 
 **Cost.** A machine that freezes while a feed trickles to it is suspected up to 8 s later, and given up up to 27 s later. The leader, agents and clients look at each of their links to one another four to eight times a second.

@@ -15,7 +15,7 @@ beside the manifests: one listing shows both, and they do not go missing with th
 
 Marking a manifest only once a listing had shown an older one was tried first. It missed one that landed just as the masters stopped.
 
-**Test.** In the coordinator's `tests/repairs.rs`: `nor_does_one_that_lands_as_the_masters_stop` and the four after it, and `marks_do_not_put_off_the_look_for_a_backup`.
+**Test.** In the coordinator's `tests/repairs/late_requests.rs`: `nor_does_one_that_lands_as_the_masters_stop` and the four after it, and `marks_do_not_put_off_the_look_for_a_backup`.
 
 The tests that the fix changed were reviewed by someone who did not write it, and are as strict. The counts of rounds (6 to 7) and of straggling reads (4 to 5) each rose by one, and are still exact.
 The counts of files now name both files. Tests that damage a manifest skip its mark so as to hit the manifest, and the two that were reordered hold the same calls in their new order.

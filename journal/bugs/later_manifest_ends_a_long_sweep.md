@@ -7,6 +7,6 @@ minutes, so in S3 its garbage could grow faster than it went.
 
 **Fix.** The leader deletes 256 files at a time, and before each lot looks for whichever manifest it has proven last. A lot that a later manifest overtakes is tried again.
 
-**Test.** `a_long_sweep_goes_on_after_a_later_manifest_and_stops_at_a_backup`, in the coordinator's `tests/repairs.rs`.
+**Test.** `a_long_sweep_goes_on_after_a_later_manifest_and_stops_at_a_backup`, in the coordinator's `tests/repairs`.
 
 **Cost.** A folder too now has its manifests listed once for each 256 files that are deleted.

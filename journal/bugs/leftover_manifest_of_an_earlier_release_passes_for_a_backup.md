@@ -7,4 +7,4 @@ first start. The workspace was recovered from an older manifest, with the usual 
 
 **Fix.** A manifest of version 3 counts as marked: neither recovery nor an inspection takes one from before it for a backup's. The workspace names the missing file, and waits.
 
-**Test.** `nor_does_one_that_an_earlier_release_left_behind`, in the coordinator's `tests/repairs.rs`. `a_backup_that_an_earlier_release_made_is_gone_back_to` shows that a real backup still serves.
+**Test.** `nor_does_one_that_an_earlier_release_left_behind`, in the coordinator's `tests/repairs/leftovers.rs`. `a_backup_that_an_earlier_release_made_is_gone_back_to` shows that a real backup still serves.

@@ -6,4 +6,4 @@
 
 **Fix.** The flag is gone. In [the account of stalls](../one-account-of-stalls.md), trouble is charged to the call that met it and to that session's later calls.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `a_long_step_is_charged_nothing_for_a_shard_that_it_does_not_use`, and in the client's tests `a_later_calls_stalls_are_not_charged_to_a_long_step`.
+**Test.** In the coordinator's `tests/stalls/bystanders.rs`, `a_long_step_is_charged_nothing_for_a_shard_that_it_does_not_use`, and in the client's tests `a_later_calls_stalls_are_not_charged_to_a_long_step`.

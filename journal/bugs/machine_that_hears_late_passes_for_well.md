@@ -10,7 +10,7 @@ The leader counts that as a silence of the machine, if a ping had been waiting i
 
 The leader could have counted the bytes ahead of each ping instead. But it does not know how fast the link is, nor what the machine's peers are sending over it, so it would have failed healthy steps on a thin one.
 
-**Test.** `a_save_fails_in_time_on_a_machine_that_hears_the_leader_only_now_and_then`, in the coordinator's `tests/stalls.rs`, whose agent now makes that report. The two tests after it have pings that are late for honest reasons.
+**Test.** `a_save_fails_in_time_on_a_machine_that_hears_the_leader_only_now_and_then`, in the coordinator's `tests/stalls/slow_links.rs`, whose agent now makes that report. The two tests after it have pings that are late for honest reasons.
 In `node::leader`, `a_silence_is_reported_before_the_ping_that_ends_it_is_answered` and `a_link_that_brings_anything_at_all_is_not_silent` use a real socket. The seed had stopped showing it before the fix, as other changes moved its faults.
 
 With real processes behind a proxy that passed the leader's bytes on every 2 s, an endless step was still running after 55 s before, and fails after 24 s now. Steps that spent 40 s on their feeds at 150 kB/s, or on their

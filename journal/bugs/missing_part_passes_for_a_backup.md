@@ -10,6 +10,6 @@ that lacks parts is how a store that has gone back is recognized.
 **Fix.** A save is acknowledged once the store has answered that deletion. If the deletion fails, [a mark](undeleted_manifest_passes_for_a_backup.md)
 takes its place. [Every save waits for one now](late_manifest_passes_for_a_backup.md).
 
-**Test.** `a_save_is_acknowledged_only_once_the_manifests_from_before_it_are_deleted`, in the coordinator's `tests/repairs.rs`, and the test above.
+**Test.** `a_save_is_acknowledged_only_once_the_manifests_from_before_it_are_deleted`, in the coordinator's `tests/repairs`, and the test above.
 
 **Cost.** One more request to the store before each save returns.

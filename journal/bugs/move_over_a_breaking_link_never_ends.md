@@ -6,4 +6,4 @@
 
 **Fix.** The work of a failed stream is charged to the moves that it served, in [the account of stalls](../one-account-of-stalls.md), just as an undone attempt is to its step. A second copy, for which no call waits, still goes on trying.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `a_move_whose_link_keeps_breaking_fails_in_time`.
+**Test.** In the coordinator's `tests/stalls/silences.rs`, `a_move_whose_link_keeps_breaking_fails_in_time`.

@@ -6,6 +6,6 @@
 
 **Fix.** The hand-over waits too, unless the move has made a new copy or the home is being drained. A failover does not wait.
 
-**Test.** `a_long_step_finishes_beside_a_shard_that_is_moved_to_and_fro_between_its_copies` and the two tests after it, in the coordinator's `tests/stalls.rs`.
+**Test.** `a_long_step_finishes_beside_a_shard_that_is_moved_to_and_fro_between_its_copies` and the two tests after it, in the coordinator's `tests/stalls/moves.rs`.
 
 **Cost.** Such a move can wait as long as any other. Meanwhile its shard is not handed over from a straggler.

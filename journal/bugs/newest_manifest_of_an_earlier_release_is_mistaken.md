@@ -9,4 +9,4 @@ even after one of version 4.
 
 **Fix.** A manifest that cannot be read may be of version 3. One of version 4 shows that no later one is.
 
-**Test.** `a_leftover_does_not_pass_for_the_newest_manifest_while_that_cannot_be_read` and `so_it_is_after_many_manifests_and_a_lost_log`, in the coordinator's `tests/repairs.rs`.
+**Test.** `a_leftover_does_not_pass_for_the_newest_manifest_while_that_cannot_be_read` and `so_it_is_after_many_manifests_and_a_lost_log`, in the coordinator's `tests/repairs/leftovers.rs`.

@@ -6,4 +6,4 @@
 
 **Fix.** Each workspace isolates its own. A step waits for another workspace's only if they share a task, and for 12 s at most.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `an_isolated_step_waits_little_for_another_workspaces`.
+**Test.** In the coordinator's `tests/stalls/bystanders.rs`, `an_isolated_step_waits_little_for_another_workspaces`.

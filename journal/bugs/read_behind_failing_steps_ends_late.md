@@ -11,4 +11,4 @@ undone attempts only if it failed in the other way, by its account. So a save co
 
 **Fix.** Both ways of giving a step up now charge the calls behind it, and refuse those that have expired before they begin. [The judge](../judging-the-time-bound.md#a-call-behind-a-step-that-was-overtaken) knows what a call must follow.
 
-**Test.** `no_kind_of_call_outlasts_the_bound_behind_a_step_that_faults_have_failed`, in the coordinator's `tests/stalls.rs`, has six kinds of call behind a step that fails in either way. It fails without the fix.
+**Test.** `no_kind_of_call_outlasts_the_bound_behind_a_step_that_faults_have_failed`, in the coordinator's `tests/stalls/restarts.rs`, has six kinds of call behind a step that fails in either way. It fails without the fix.

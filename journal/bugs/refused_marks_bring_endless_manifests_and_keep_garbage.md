@@ -7,6 +7,6 @@
 **Fix.** The leader remembers that the mark has failed, and lists the whole folder from the start, as for its first manifest. Each time that it also fails to delete the unmarked manifests, the pause before the next doubles, up to ten minutes.
 A change or a waiting save is not held up. A store that takes no deletions still keeps every manifest that is written.
 
-**Test.** In the coordinator's `tests/repairs.rs`: `manifests_come_ever_more_rarely_to_a_store_that_refuses_deletions_too` and the two after it.
+**Test.** In the coordinator's `tests/repairs`: `manifests_come_ever_more_rarely_to_a_store_that_refuses_deletions_too` and the two after it.
 
 **Cost.** Once such a store is mended, an idle workspace's leftovers can stay for ten minutes more.

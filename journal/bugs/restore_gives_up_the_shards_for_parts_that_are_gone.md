@@ -8,7 +8,7 @@ failed.
 **Fix.** A restore that is due waits for a listing of the workspace's folder (`durability/restore_check.rs`). That and each whole inspection record
 the missing parts of every kept checkpoint, so the status shows them too.
 
-**Test.** In the coordinator's `tests/repairs.rs`: `a_restore_of_a_checkpoint_that_went_with_the_store_is_refused` and
+**Test.** In the coordinator's `tests/repairs/rewrites.rs`: `a_restore_of_a_checkpoint_that_went_with_the_store_is_refused` and
 `a_restore_changes_nothing_while_the_store_is_away`.
 
 **Cost.** A restore takes one listing longer, and raises `Unavailable` while the store is away.

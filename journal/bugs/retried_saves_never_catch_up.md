@@ -6,4 +6,4 @@
 
 **Fix.** A save's wait counts from the first that its session has given up and that is still in the queue.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `saves_that_are_tried_again_share_one_checkpoint`.
+**Test.** In the coordinator's `tests/stalls/retries.rs`, `saves_that_are_tried_again_share_one_checkpoint`.

@@ -6,4 +6,4 @@
 
 **Fix.** When the leader gives a step up, the attempts that faults undid become stalls for the calls behind it. It refuses those that have then expired in the same turn, so such a save gets `Unavailable`. One that was asked for lately goes on.
 
-**Test.** `a_save_that_has_waited_for_a_steps_failed_attempts_fails_with_it_and_a_recent_one_does_not`, in the coordinator's `tests/stalls.rs`, and the seed in `tools/simulator/tests/seeds.rs`.
+**Test.** `a_save_that_has_waited_for_a_steps_failed_attempts_fails_with_it_and_a_recent_one_does_not`, in the coordinator's `tests/stalls/restarts.rs`, and the seed in `tools/simulator/tests/seeds.rs`.

@@ -7,4 +7,4 @@ was acknowledged all the same.
 
 **Fix.** It then waits for the next manifest's inspection, and raises `SaveUnfinished` if that finds a part missing.
 
-**Test.** `a_save_is_not_acknowledged_by_a_deletion_that_finds_its_manifest_gone`, in the coordinator's `tests/repairs.rs`. The test before it had expected that acknowledgement.
+**Test.** `a_save_is_not_acknowledged_by_a_deletion_that_finds_its_manifest_gone`, in the coordinator's `tests/repairs`. The test before it had expected that acknowledgement.

@@ -9,4 +9,4 @@ manifest, and let the sweep go ahead.
 **Fix.** If the store has gone back and the base is not the newest kept checkpoint, the store's own manifests are read even though the base is whole.
 Their newest whole checkpoint is kept, and can be restored. The workspace stays where it is, since it may have run steps meanwhile.
 
-**Test.** `a_backup_that_is_tried_after_an_older_one_keeps_its_checkpoint`, in the coordinator's `tests/repairs.rs`.
+**Test.** `a_backup_that_is_tried_after_an_older_one_keeps_its_checkpoint`, in the coordinator's `tests/repairs/going_back.rs`.

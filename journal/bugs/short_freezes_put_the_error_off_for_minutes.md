@@ -6,6 +6,6 @@
 
 **Fix.** Each silence of a machine that a call needs goes into [the account of stalls](../one-account-of-stalls.md), which no lull clears.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `a_step_fails_in_time_on_a_machine_that_keeps_freezing`, and in the client's tests `stalls_add_up_across_lulls_and_links`. `a_step_of_an_hour_outlasts_a_freeze_now_and_then` guards the other side.
+**Test.** In the coordinator's `tests/stalls/silences.rs`, `a_step_fails_in_time_on_a_machine_that_keeps_freezing`, and in the client's tests `stalls_add_up_across_lulls_and_links`. `a_step_of_an_hour_outlasts_a_freeze_now_and_then` guards the other side.
 
 **Cost.** A long step fails if its machines are silent for [20 s of 40](brief_silences_fail_a_long_step.md), where it might have finished. The answer to a ping has changed.

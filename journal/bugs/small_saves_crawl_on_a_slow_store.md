@@ -49,7 +49,7 @@ To repeat history and marks seems safe, but gains next to nothing. To repeat a m
 The last row is roughly what S3's driver does already, and neither the simulator nor a folder does. It would give a folder that bug too. Nor can the answer leave sooner. Without the mark
 [a late manifest](late_manifest_passes_for_a_backup.md) passes for a backup's, and the deletion, which already overlaps the last look at the fence, covers a mark that goes missing.
 
-**Test.** In the coordinator's `tests/repairs.rs`, `a_save_waits_for_five_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
+**Test.** In the coordinator's `tests/repairs/waits.rs`, `a_save_waits_for_five_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
 They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_does_not_wait_for_one_write_that_straggles` passes now.
 `tests/interleavings.rs` has the calls of a save take effect and be answered in shuffled orders, with one of eight faults at each stage.
 

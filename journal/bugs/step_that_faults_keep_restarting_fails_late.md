@@ -39,5 +39,5 @@ So the first row is left, and so are the steps whose tasks spend the lulls on ot
 So the first row now fails at its second fault, which is the first moment at which it differs from a step that meets one election. A fault that ends two epochs adds next to nothing. The error costs no work, since the fault has just undone it all, and `sw.fit` submits the step again.
 An attempt of over 30 s that ends in its task's crash is not counted, or a step that slowly kills its task would never get the six attempts that blame it.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `a_step_whose_faults_are_further_apart_outlasts_the_first_and_fails_at_the_second`. It replaces `so_does_one_whose_faults_are_further_apart`, which wanted the error before the second fault, as the first table shows to be impossible.
+**Test.** In the coordinator's `tests/stalls/restarts.rs`, `a_step_whose_faults_are_further_apart_outlasts_the_first_and_fails_at_the_second`. It replaces `so_does_one_whose_faults_are_further_apart`, which wanted the error before the second fault, as the first table shows to be impossible.
 The client's `a_long_step_whose_link_keeps_being_reset_ends` now wants the error at the second reset 35 s apart, where it wanted it between the fourth and the tenth. `a_step_that_outlasts_every_lull_between_faults_fails_in_the_end` wants it at the second fault 31 s apart, and at the tenth 301 s apart.

@@ -7,4 +7,4 @@ plan's machines have answered, whether they hold its rows or only compute for it
 
 **Fix.** A step that waits for its plan's machines is stalled while one of them is silent, unless a large load is under way.
 
-**Test.** `a_step_fails_in_time_while_a_machine_that_keeps_freezing_has_yet_to_take_up_its_plan`, in the coordinator's `tests/stalls.rs`.
+**Test.** `a_step_fails_in_time_while_a_machine_that_keeps_freezing_has_yet_to_take_up_its_plan`, in the coordinator's `tests/stalls/silences.rs`.

@@ -14,7 +14,7 @@ The first fix counted only silences of 0.8 s that both ends reported, and guesse
 Waits of that length remain where they are for tensors, which the bound allows. With six sessions whose steps each move 64 kB both ways, at 200 kbit/s and 5% loss, a round is 31 s of sending. Steps then commit
 after up to 40 s. With 8 kB each way, and 15%, 25% and 35% loss, the longest waits were 4.5, 14.3 and 16.5 s.
 
-**Test.** In the coordinator's `tests/stalls.rs`, `a_link_that_keeps_stalling_is_charged_to_the_steps_that_cross_it` and `a_step_fails_in_time_on_a_link_that_keeps_stalling_in_one_direction`.
+**Test.** In the coordinator's `tests/stalls/silences.rs`, `a_link_that_keeps_stalling_is_charged_to_the_steps_that_cross_it` and `a_step_fails_in_time_on_a_link_that_keeps_stalling_in_one_direction`.
 `downtime.rs` and the fabric's `tests/mesh.rs` test the measure.
 
 **Cost.** A heartbeat has one more field, and an agent sends one at its next tick after a silence. On a link as bad as that, steps fail that would have committed late: 5 of 23 in the run at 5% loss, against none of 22 before.

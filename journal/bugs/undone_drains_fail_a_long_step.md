@@ -8,6 +8,6 @@ A copy waits five seconds for the running step, and goes on if its drain is undo
 
 **Fix.** The leader remembers which shards a drain has set moving, until each has no stream, no destination and no spare copy. Until then its restarts are a drain's, with the same limits.
 
-**Test.** `a_long_step_outlasts_drains_that_are_undone_before_they_end`, in the coordinator's `tests/stalls.rs`. It undoes the drains after 1 to 9 s, with one copy and with two.
+**Test.** `a_long_step_outlasts_drains_that_are_undone_before_they_end`, in the coordinator's `tests/stalls/drains.rs`. It undoes the drains after 1 to 9 s, with one copy and with two.
 
 **Cost.** None measured. A drain that is undone still moves the shards that it had begun to copy.

@@ -9,4 +9,4 @@ from its initializers.
 session fail with `CheckpointError`, which says what to put back or delete. A manifest that is put back is taken in when the name is next opened. Such
 a workspace [is in the status too](workspace_without_its_manifest_is_not_in_the_status.md).
 
-**Test.** In the coordinator's `tests/repairs.rs`: `a_workspace_whose_manifest_is_missing_is_refused_until_that_is_back`.
+**Test.** In the coordinator's `tests/repairs/copied_in.rs`: `a_workspace_whose_manifest_is_missing_is_refused_until_that_is_back`.
