@@ -75,3 +75,19 @@ In the last run 20 compute machines lost power, which paused it for 0.93 s, and 
 
 **The three records were lost before their replays had ended,** so these runs are not shown to equal a serial one. The figures are from notes taken at the time.
 That leaves the questions about 300 machines, and one more: does a run of this size with those faults equal its replay?
+
+### 300 machines, at `a6462c48`
+
+The machines were as in the first such run, and the store had 16 of 6 cores. Each is one run, with one save that began after 30 s.
+
+| | Steps a minute, start included | First step, s | The save | Steps in each 5 s |
+|---|---|---|---|---|
+| The job as it is, on all tasks | 873 | 6.5 | 18.6 GB | 1, 73, 85, 79, 87, 91, 79, 72, 76, 83 |
+| The same on the planner's 2,752 | 917 | 9.0 | 18.5 GB | 0, 73, 92, 89, 67, 86, 81, 82, 90, 103, 69 |
+| A delay of 2, on the planner's 2,736 | 1,275 | 8.6 | 23.4 GB | 0, 88, 127, 128, 128, 122, 93, 95, 93, 128, 146 |
+
+Each save took about 15 s. It cost the delayed job a quarter of its rate meanwhile, which is 13% of a period of 30 s, and the job as it is about 6%. The slowest steps then waited for parameter machines, whose two cores also wrote the parts.
+One compute machine was silent for a second in the second run, which paused it for 1.3 s. Fewer machines hardly helped that day, where they had nearly doubled the rate before.
+
+**The run with faults gave no record, through a mistake in our script.** It had each master ask who led, and end itself if it did. One asked late enough to find that it had just been elected, so two of the three were killed, and `sw.fit` waited
+for a majority until we stopped it. Before that, 13 compute machines had lost power, and the job had gone on after 1.7 s. The run was not repeated.
