@@ -210,3 +210,13 @@ def test_it_needs_no_more_of_the_warnings_module_than_python_3_10_has(monkeypatc
     with monkeypatch.context() as patch:
         patch.setattr(warnings, "catch_warnings", older)
         load(Around(lambda _, h: h))
+
+
+def test_a_module_with_parameters_may_return_only_integers():
+    class Classifier(nn.Linear):
+        def forward(self, x):
+            return super().forward(x).argmax(-1)
+
+    g, module, x = sw.Graph(), Classifier(4, 3), torch.randn(5, 4)
+    step = sw.serial().compile(sw.torch.load(module, x, g)(g.input("x", (None, 4))))
+    np.testing.assert_array_equal(step.run({"x": x}).value, module(x))

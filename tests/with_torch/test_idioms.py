@@ -589,6 +589,24 @@ def test_made_up_values_do_not_hide_what_one_row_changes(function, skipped):
         lambda x, ids: ((x - 5).relu().squeeze().flip(0) * x).sum(),
         lambda x, ids: ((x - 5).relu().squeeze().unsqueeze(1) * torch.arange(16.0).view(4, 4)).sum(),
         lambda x, ids: ((x - 5).relu().squeeze().unsqueeze(1) + (x - 5).relu().squeeze()[None]).sum(),
+        # In an index.
+        lambda x, ids: torch.arange(99.0)[(ids // 100).squeeze()[0].sum()],
+        lambda x, ids: torch.arange(99.0).index_select(0, (ids // 100).squeeze()[0].sum().view(1)),
+        lambda x, ids: torch.arange(99.0)[(ids // 100).flatten()[: x.squeeze().size(0)].sum()],
+        # In Python's numbers.
+        lambda x, ids: (x - 5).relu().sum().item() / x.squeeze().size(0) + x.sum(),
+        lambda x, ids: x.sum() + x[ids > 100].size(0) * x.squeeze().size(0),
+        lambda x, ids: x.sum() + (ids > 100).sum().item() // 4 * x.squeeze().size(0),
+        # In a selection that is empty.
+        lambda x, ids: x[ids > 100][: x.squeeze().size(0)].sum(),
+        lambda x, ids: (x[ids > 100] + x.squeeze().size(0)).sum(),
+        lambda x, ids: x[ids > 100].expand(x.squeeze().size(0), -1).sum(),
+        lambda x, ids: x[ids > 100].repeat(x.squeeze().size(0)).sum(),
+        lambda x, ids: x.flatten().repeat_interleave(ids.flatten() // 100)[: x.squeeze().size(0)].sum(),
+        # In what a gate is, in how it broadcasts, and in the last digits of an integer.
+        lambda x, ids: (ids > 100).sum() if x.squeeze().ndim == 2 else (ids == 100).sum(),
+        lambda x, ids: torch.maximum(x.squeeze().unsqueeze(1), torch.arange(3.0, 19).view(4, 4)).sum(),
+        lambda x, ids: (ids + 100_000).sum() + x.squeeze().size(0),
     ],
 )
 def test_zeroes_do_not_hide_what_one_row_changes(function):
@@ -599,6 +617,52 @@ def test_zeroes_do_not_hide_what_one_row_changes(function):
     np.testing.assert_allclose(step.run({"x": x, "ids": ids}).value, module(x, ids), rtol=1e-5)
     with pytest.raises(sw.StepFailed, match="lengths"):
         step.run({"x": x[:1], "ids": ids[:1]})
+
+
+@pytest.mark.parametrize(
+    ("function", "refused"),
+    [
+        (lambda x: x.sum() / x.squeeze().size(1), [(1, 6, 4)]),
+        (lambda x: x.sum() * (2 if x.squeeze().ndim == 1 else 1), [(1, 1, 4)]),
+        (lambda x: x.squeeze().softmax(-1), []),
+    ],
+)
+def test_one_row_is_judged_for_other_lengths_of_a_second_axis_too(function, refused):
+    g = sw.Graph()
+    model = sw.torch.load(Function(function), torch.ones(8, 4, 4), g)
+    step = sw.serial().compile(model(g.input("x", (None, None, 4))))
+    for x in map(torch.rand, [(2, 6, 4), (1, 6, 4), (1, 1, 4)][: 2 if (1, 6, 4) in refused else 3]):
+        if x.shape in refused:
+            with pytest.raises(sw.StepFailed, match="lengths"):
+                step.run({"x": x})
+        else:
+            np.testing.assert_allclose(step.run({"x": x}).value.squeeze(), function(x).squeeze(), rtol=1e-5)
+
+
+def test_zeroes_from_made_up_weights_do_not_hide_what_one_row_changes():
+    g = sw.Graph()
+    module = Around(lambda self, h: h * (self.gate.repeat(9) - 5).relu()[: h.squeeze().size(0)].sum())
+    step = sw.serial().compile(sw.torch.load(module, EXAMPLE, g)(g.input("x", (None, 4))))
+    with pytest.raises(sw.StepFailed, match="lengths"):
+        step.run({"x": torch.ones(1, 4)})
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda bag, ids: bag(ids).sum(1, keepdim=True).squeeze(),
+        lambda bag, ids: bag(ids.flatten() % 3, ids[:, 0] * 0).sum(1, keepdim=True).squeeze(),
+        lambda bag, ids: bag.weight[ids[:, :1].squeeze() % 3].sum(-1),
+        lambda bag, ids: bag.weight[ids[:, :1]].squeeze().tile(2),
+        lambda bag, ids: bag.weight[ids[ids[:, 0] > 0]].sum((1, 2))[:, None].squeeze().sum(),
+    ],
+)
+def test_lookups_with_a_squeeze_that_changes_nothing_take_one_row(function):
+    g, ids = sw.Graph(), torch.tensor([[2, 0, 1, 2]])
+    module = Function(lambda ids: function(module.bag, ids))
+    module.bag = nn.EmbeddingBag(3, 4, mode="sum")
+    step = sw.serial().compile(sw.torch.load(module, ids.repeat(8, 1), g)(g.input("ids", (None, 4), "int64")))
+    np.testing.assert_allclose(step.run({"ids": ids}).value.squeeze(), module(ids).detach(), atol=1e-5)
 
 
 @pytest.mark.parametrize(

@@ -189,7 +189,9 @@ class Tracer:
         return self._modes(), arguments, [spec.dtype for spec in specs]
 
     def _exported(self, arguments: Any, specs: list[Spec]) -> Exported:
-        are_alike = functools.partial(agree, arguments=arguments, specs=specs, weights=self.weights)
+        are_alike = functools.partial(
+            agree, arguments=arguments, specs=specs, weights=self.weights, selects_one=True
+        )
         return export(self._module, self.weights, arguments, specs, self._foldable, are_alike)
 
     def _export(self, arguments: Any, specs: list[Spec]) -> Exported:

@@ -198,7 +198,7 @@ class _Comparison:
                     "PyTorch itself cannot differentiate it", "mend that, or freeze its parameters"
                 ):
                     torch.autograd.backward(terms)
-            for name in self._trained:
+            for name in self._trained if any(x.is_floating_point() for x in outputs) else ():
                 tensor = self._tensors[name]
                 gradient = torch.zeros_like(tensor) if tensor.grad is None else tensor.grad.to_dense()
                 results[_gradient(name)] = to_array(gradient)

@@ -32,13 +32,15 @@ from stepwise.torch._program import Expression, Program, Type, UnsupportedModel,
 from stepwise.torch._translate.rules import Context
 from stepwise.torch._translate.rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._translate.translator import translate
-from stepwise.torch._verify.gates import LAYOUT, arguments_of, showing_gates
+from stepwise.torch._verify.gates import LAYOUT, arguments_of, noise, showing_gates
 from stepwise.torch._verify.inputs import lengths_in, placeholders
 from stepwise.torch._weights import Weight, dtype_name, to_array
 
 _LOOKUPS = (*TABLE_OPERATIONS, "aten.index.Tensor", "aten.index_select.default", "aten.sym_size.int")
 # The lengths at which a slice such as `x[1:]`, `x[::2]` or `x[3:]` may have one element.
 _SLICED_TO_ONE = range(2, 6)
+# How much longer than in the example a length is made at most, to tell it from another.
+_MOST_MOVED = 16
 # Programs are not run if the weights that they use whole have more elements than this.
 _MOST_ELEMENTS = 1 << 27
 # How far two results may be apart, as a share of the largest element.
@@ -55,22 +57,54 @@ def wrong_lengths(
 ) -> list[Expression]:
     """A comparison for each short length that must fail a step. `trace` exports for fixed shapes."""
     usual, varying = _lengths(program, specs)
-    wrong, named = [], [{it.name for n in call.lengths for it in n.node.expr.free_symbols} for call in calls]
-    for name in sorted(varying):
-        affected = [call for call, names in zip(calls, named, strict=True) if name in names]
-        for lengths in (usual | {name: 0}, usual | {name: 1}):
-            if not any(_is_misjudged(call, lengths) for call in affected):
-                continue
-            short = _fixed_specs(program, specs, lengths)
-            try:
-                exact = trace(short)
-            except UnsupportedModel as refusal:
-                is_right = pytorch_raises(refusal)
-            else:
-                is_right = agree(program, exact, arguments, short, weights)
-            if not is_right:
-                wrong.append(("eq", name, lengths[name]))
+    named = [{it.name for n in call.lengths for it in n.node.expr.free_symbols} for call in calls]
+
+    def is_right(lengths: Mapping[str, int]) -> bool:
+        short = _fixed_specs(program, specs, lengths)
+        try:
+            exact = trace(short)
+        except UnsupportedModel as refusal:
+            return pytorch_raises(refusal)
+        return agree(program, exact, arguments, short, weights)
+
+    wrong: list[Expression] = []
+    # For each call, the lengths of 1 that it treats apart, but to no harm.
+    harmless: list[list[str]] = [[] for _ in calls]
+    for name, length in itertools.product(sorted(varying), (0, 1)):
+        lengths = usual | {name: length}
+        misjudged = [
+            at for at, call in enumerate(calls) if name in named[at] and _is_misjudged(call, lengths)
+        ]
+        if not misjudged:
+            continue
+        others = {it for at in misjudged for it in named[at] if it in varying and it != name}
+        if not is_right(_told_apart(program, lengths, others)):
+            wrong.append(("eq", name, length))
+        elif length == 1:
+            for at in misjudged:
+                harmless[at].append(name)
+    # Lengths of 1 that are harmless alone may not be so together, where one call sees them.
+    sets = (itertools.combinations(names, n) for names in harmless for n in range(2, len(names) + 1))
+    for ones in sorted(set(itertools.chain(*sets))):
+        if not is_right(usual | dict.fromkeys(ones, 1)):
+            wrong.append(("and_", *(("eq", name, 1) for name in ones)))
     return wrong
+
+
+def _told_apart(program: Program, lengths: Mapping[str, int], others: set[str]) -> dict[str, int]:
+    """Moves those other lengths off each length that they could be mistaken for, if the guards allow."""
+    types = [*program.inputs.values(), *(it.result for it in program.nodes if isinstance(it.result, Type))]
+    taken, found = {n for ty in types for n in ty.shape if isinstance(n, int)}, dict(lengths)
+
+    def path(at: Mapping[str, int]) -> list[Any]:
+        at_least_two = {name: max(n, 2) for name, n in at.items()}
+        return [evaluate(it, at_least_two) for it in (*program.guards, *program.comparisons)]
+
+    for name in sorted(others):
+        nearby = (found | {name: n} for n in range(found[name], found[name] + _MOST_MOVED) if n not in taken)
+        found = next((it for it in nearby if path(it) == path(lengths)), found)
+        taken.add(found[name])
+    return found
 
 
 def needed_guards(
@@ -155,14 +189,22 @@ def _is_misjudged(call: TracedCall, lengths: Mapping[str, int]) -> bool:
 
 
 def agree(
-    general: Program, exact: Program, arguments: Any, specs: Sequence[Spec], weights: Mapping[str, Weight]
+    general: Program,
+    exact: Program,
+    arguments: Any,
+    specs: Sequence[Spec],
+    weights: Mapping[str, Weight],
+    selects_one: bool = False,
 ) -> bool:
-    """Whether two programs are seen to give the same numbers, for made-up weights and inputs."""
+    """Whether two programs are seen to give the same numbers, for made-up weights and inputs.
+
+    With `selects_one`, both were traced with masks that each select one row.
+    """
     (named, worked), (exact_named, exact_worked) = _axes(general, specs), _axes(exact, specs)
     if not (named <= exact_worked and exact_named <= worked):
         return False
     shapes = [spec.shape for spec in specs]
-    general, exact = (showing_gates(it, lengths_in(it, shapes)) for it in (general, exact))
+    general, exact = (showing_gates(it, lengths_in(it, shapes), selects_one) for it in (general, exact))
     # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
     return contextvars.Context().run(_agree, general, exact, arguments, specs, weights)
 
@@ -208,22 +250,23 @@ def _agree(
 
         def compiled(program: Program, shapes: Sequence[Sequence[int | None]]) -> Any:
             side = "exact" if program is exact else "general"
-            pairs = enumerate(zip(shapes, specs, strict=True))
-            inputs = [g.input(f"{side} {at}", shape, spec.dtype) for at, (shape, spec) in pairs]
+            types = [Type(spec.dtype, tuple(shape)) for shape, spec in zip(shapes, specs, strict=False)]
+            noises = list(program.inputs.values())[len(specs) :]
+            inputs = [g.input(f"{side} {at}", ty.shape, ty.dtype) for at, ty in enumerate(types + noises)]
             outputs, buffers, _ = translate(program, inputs, variables, Context(0, list, is_steady=True))
             step = session.compile([*map(sw.asarray, outputs), *(buffers[it] for it in sorted(buffers))])
-            return lambda arrays: step.run(dict(zip(inputs, arrays, strict=True))).value
+            return lambda arrays, seed: step.run(dict(zip(inputs, arrays + noise(noises, seed), strict=True)))
 
         try:
             run_exact = compiled(exact, [spec.shape for spec in specs])
             free = [[n if isinstance(n, int) else None for n in ty.shape] for ty in general.inputs.values()]
             run_general = compiled(general, free)
-            for arrays in placeholders(arguments, specs):
+            for seed, arrays in enumerate(placeholders(arguments, specs), 1):
                 try:
-                    expected = run_exact(arrays)
+                    expected = run_exact(arrays, seed).value
                 except sw.StepFailed:
                     continue
-                actual = run_general(arrays)
+                actual = run_general(arrays, seed).value
                 outcomes.append(len(actual) == len(expected) and all(map(_is_close, actual, expected)))
         except sw.Error:
             return False
@@ -251,6 +294,9 @@ def _made_up_weight(g: sw.Graph, name: str, tensor: torch.Tensor) -> sw.Variable
 
 def _is_close(actual: np.ndarray, expected: np.ndarray) -> bool:
     """Axes of length 1 are ignored, as a step's results cannot change their number of axes."""
-    actual, expected = (np.squeeze(x).astype(np.float64) for x in (actual, expected))
+    actual, expected = np.squeeze(actual), np.squeeze(expected)
+    if "f" not in (actual.dtype.kind, expected.dtype.kind):
+        return np.array_equal(actual, expected)
+    actual, expected = actual.astype(np.float64), expected.astype(np.float64)
     tolerance = _TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=0) + 1e-7
     return actual.shape == expected.shape and np.allclose(actual, expected, 0, tolerance, equal_nan=True)
