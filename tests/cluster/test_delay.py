@@ -314,3 +314,17 @@ def test_nor_does_a_table_by_key(cluster, evict_idle):
     with cluster.session(f"keyed-overlap-{evict_idle}") as session:
         step = session.compile(updates=sw.optim.Adagrad(0.05).minimize(loss, delay=2, after=3))
         assert "for 3 steps at once" in step.explain()
+
+
+@pytest.mark.parametrize("kind", OPTIMIZERS)
+@pytest.mark.parametrize(("is_keyed", "after"), [(False, 0), (False, 3), (True, 0), (True, 3)])
+def test_nor_does_a_tower_that_is_shorter_than_its_optimizer(cluster, kind, is_keyed, after):
+    g = sw.Graph()
+    if is_keyed:
+        look_up = sw.nn.KeyedEmbedding(g, "items", 64, 2, shards=3)
+    else:
+        look_up = g.variable("items", (64, 2), init=1, shards=3).gather
+    loss = sw.replicate(lambda ids: sw.square(look_up(ids)), 3)(g.input("ids", 60, "int64")).sum()
+    with cluster.session(f"shallow-{kind}-{is_keyed}-{after}") as session:
+        step = session.compile(updates=OPTIMIZERS[kind][0](0.05).minimize(loss, delay=2, after=after))
+        assert "for 3 steps at once" in step.explain()

@@ -113,6 +113,11 @@ impl Flow<'_> {
         inputs.map(source).chain(node.after.iter().copied())
     }
 
+    /// Whether some ids are usually those of the rows that a sparse variable holds.
+    fn is_listed(&self, key: NodeId) -> bool {
+        matches!(self.node(key).op, Op::ListRows(_)) && self.chooses_for_own_variable(key) != Some(true)
+    }
+
     /// For each variable, about how long its update comes after some read of state that the step also updates.
     fn times_to_update(&self) -> Vec<f64> {
         let mut updated = vec![false; self.graph.variables().len()];
@@ -134,8 +139,9 @@ impl Flow<'_> {
                 Op::Update(to, _) => times[to.index()] = times[to.index()].max(since.unwrap_or(0.0)),
                 _ => {}
             }
+            // Neither those nor pending rows leave their shards, so their update must not pass for a longer way than a gradient's.
             if let Layout::ByShard(key) = self.layout(id)
-                && self.is_in_buckets(key)
+                && (self.is_in_buckets(key) || self.is_listed(key))
                 && !matches!(node.op, Op::Lookup(variable) if self.shard_key(node.inputs[0], variable).is_none())
             {
                 since_read[id.index()] = since;
