@@ -35,6 +35,14 @@ impl Sets {
         let (a, b) = (self.find(a), self.find(b));
         self.0[a.max(b)] = a.min(b);
     }
+
+    /// The members of each set, taken as the positions of variables.
+    pub fn into_variables(mut self) -> Vec<Vec<VariableRef>> {
+        let mut sets = vec![Vec::new(); self.0.len()];
+        (0..sets.len()).for_each(|member| sets[self.find(member)].push(VariableRef(member as u32)));
+        sets.retain(|set| !set.is_empty());
+        sets
+    }
 }
 
 impl Affinity {
@@ -64,11 +72,7 @@ impl Affinity {
             }
         }
         add_checks(flow, &mut updaters);
-        let mut families = vec![Vec::new(); variables.len()];
-        (0..variables.len())
-            .for_each(|variable| families[sets.find(variable)].push(VariableRef(variable as u32)));
-        families.retain(|family| !family.is_empty());
-        Self { families, updaters }
+        Self { families: sets.into_variables(), updaters }
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::cmp::Reverse;
 
-use stepwise_graph::{GraphError, Op, UpdateKind, Variable, VariableRef};
+use stepwise_graph::{Constraint, GraphError, Op, UpdateKind, Variable, VariableRef};
 use stepwise_program::{Homes, TaskId};
 
 use super::Room;
-use super::affinity::Affinity;
+use super::affinity::{Affinity, Sets};
 use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
 use super::shards::{fill, row_bytes, shard_bytes};
 use super::tables::Tables;
@@ -48,43 +48,53 @@ pub(super) fn place(
         let bytes = home_chooser.shard_bytes(family).max(if crossing > 0 { small_bytes } else { 0 });
         (family.iter().all(|member| homes[member.index()].is_none()), Reverse((bytes, crossing)))
     });
-    let packed = packed_variables(flow);
+    let (packed, overheads) = (packed_variables(flow), overhead_bytes(flow, constraints, affinity));
     for family in families {
-        home_chooser.place_family(family, family.iter().any(|member| packed[member.index()]))?;
+        let is_packed = family.iter().any(|member| packed[member.index()]);
+        home_chooser.place_family(family, is_packed, family.iter().map(|it| overheads[it.index()]).sum())?;
     }
     (0..variables.len() as u32).try_for_each(|variable| home_chooser.place_near(VariableRef(variable)))?;
     Ok(home_chooser.homes.into_iter().flatten().collect())
 }
 
-/// The families of new variables that should go wherever the operations that use them do. Nothing else may depend
-/// on where they are. One that no operation uses has nothing to follow, and keeps the home that it is first given.
-pub(super) fn drifters<'a>(
+/// The groups of new variables that should go wherever the operations that use them do: each a family, and all that must be near
+/// its members. Nothing else may depend on where they are. A group that no operation uses has nothing to follow, and keeps the homes
+/// that it is first given.
+pub(super) fn drifters(
     flow: &Flow,
     constraints: &Constraints,
-    affinity: &'a Affinity,
+    affinity: &Affinity,
     homes: &[Option<Homes>],
-) -> Vec<&'a Vec<VariableRef>> {
+) -> Vec<Vec<VariableRef>> {
     let variables = flow.graph.variables();
-    let mut is_tied = packed_variables(flow);
+    let (mut is_tied, mut sets) = (packed_variables(flow), Sets::new(variables.len()));
+    for family in &affinity.families {
+        family.iter().for_each(|member| sets.join(family[0].index(), member.index()));
+    }
     for (variable, reference) in variables.iter().zip((0..).map(VariableRef)) {
-        is_tied[reference.index()] |= homes[reference.index()].is_some()
-            || variable.shards > 1
-            || variable.constraint != Default::default();
-        near(flow, reference).into_iter().for_each(|target| is_tied[target.index()] = true);
+        let (Constraint { tasks, kind, .. }, target) = (&variable.constraint, near(flow, reference));
+        is_tied[reference.index()] |=
+            homes[reference.index()].is_some() || variable.shards > 1 || !tasks.is_empty() || kind.is_some();
+        target.into_iter().for_each(|target| sets.join(target.index(), reference.index()));
     }
     let mut is_used = vec![false; variables.len()];
     for (id, node) in flow.nodes() {
-        if let Anchor::Variable(variable) = constraints.anchor(id) {
+        if let anchor @ Anchor::Variable(variable) = constraints.anchor(id) {
+            let can_follow = match node.op {
+                Op::Read(_) | Op::Update(_, UpdateKind::Add | UpdateKind::Assign) => true,
+                Op::Pure(_) => flow.needs_task(id) || flow.layout(id) == Layout::Anywhere,
+                _ => false,
+            };
             is_used[variable.index()] |= flow.layout(id) != Layout::Anywhere;
-            is_tied[variable.index()] |=
-                !matches!(node.op, Op::Read(_) | Op::Update(_, UpdateKind::Add | UpdateKind::Assign));
+            is_tied[variable.index()] |= !can_follow || constraints.allowed(anchor).is_some();
         }
     }
-    let drifts = |family: &&Vec<VariableRef>| {
-        family.iter().any(|member| is_used[member.index()])
-            && family.iter().all(|member| !is_tied[member.index()])
-    };
-    affinity.families.iter().filter(drifts).collect()
+    let mut groups = sets.into_variables();
+    groups.retain(|group| {
+        group.iter().any(|member| is_used[member.index()])
+            && group.iter().all(|member| !is_tied[member.index()])
+    });
+    groups
 }
 
 fn near(flow: &Flow, variable: VariableRef) -> Option<VariableRef> {
@@ -137,12 +147,28 @@ fn packed_variables(flow: &Flow) -> Vec<bool> {
     packed
 }
 
+/// For each variable that is near no other, the bytes that a task could update in the time that it spends on starting the
+/// instructions of that variable and of all that is near it. For a small variable, that is most of the work.
+fn overhead_bytes(flow: &Flow, constraints: &Constraints, affinity: &Affinity) -> Vec<u64> {
+    let each = (flow.costs.instruction_seconds * flow.costs.memory_bytes_per_second) as u64;
+    let mut bytes = vec![0; flow.graph.variables().len()];
+    for (id, _) in flow.nodes().filter(|&(id, _)| flow.layout(id) == Layout::Single) {
+        let variable = match constraints.anchor(id) {
+            Anchor::Variable(variable) => Some(variable),
+            Anchor::Node(_) => affinity.updaters.get(&id).copied(),
+        };
+        let first = std::iter::successors(variable, |&it| near(flow, it)).last();
+        first.into_iter().for_each(|first| bytes[first.index()] += each);
+    }
+    bytes
+}
+
 struct HomeChooser<'a, 'r> {
     flow: &'a Flow<'a>,
     room: &'a mut Room<'r>,
     allowed: Vec<Allowed>,
     homes: Vec<Option<Homes>>,
-    /// The task that is being packed, and the bytes put there.
+    /// The task that is being packed, and the bytes put there, with their overhead.
     pack: Option<(TaskId, u64)>,
     tables: Tables,
 }
@@ -157,7 +183,12 @@ impl<'a> HomeChooser<'a, '_> {
     }
 
     /// Places a family as one if it can, and otherwise each member as near to the one before as it can.
-    fn place_family(&mut self, family: &[VariableRef], is_packed: bool) -> Result<(), GraphError> {
+    fn place_family(
+        &mut self,
+        family: &[VariableRef],
+        is_packed: bool,
+        overhead_bytes: u64,
+    ) -> Result<(), GraphError> {
         let (bytes, shards) = (self.shard_bytes(family), self.flow.graph.variable(family[0]).shards);
         let tasks = || {
             self.room
@@ -168,6 +199,7 @@ impl<'a> HomeChooser<'a, '_> {
         };
         let suggested = self.tables.suggest(self.room, tasks, family, (shards as usize, bytes));
         let is_packed = is_packed && suggested.is_none() && shards == 1 && bytes <= PACK_BYTES;
+        let bytes = bytes.saturating_add(overhead_bytes);
         let pack = self.pack.filter(|(_, packed)| is_packed && packed + bytes <= PACK_BYTES);
         let relative = family.iter().find_map(|member| self.homes[member.index()].clone());
         let mut beside = relative.or(suggested).or(pack.map(|(task, _)| vec![task])).unwrap_or_default();

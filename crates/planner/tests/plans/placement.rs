@@ -383,6 +383,36 @@ fn new_weights_go_where_they_are_used_and_stay_on_parameter_tasks() {
     assert!(held.len() >= 4 && held.keys().all(|task| task.machine < MachineId(4)));
 }
 
+#[test]
+fn so_do_those_with_state_that_must_be_near_them() {
+    let mut s = Sketch::default();
+    let x = s.input("x", DType::F32, &[Some(8), Some(512)]);
+    let lane = |lane| {
+        (0..6).fold(x, |x, layer| {
+            let variable = s.variable(&format!("w{lane}/{layer}"), &[512, 512], 1);
+            let weights = s.read(variable);
+            s.context.constraint = near(weights);
+            let count = s.variable(&format!("w{lane}/{layer}/count"), &[], 1);
+            let counted = s.read(count);
+            let next = s.op(UnaryOp::Cos, &[counted]);
+            s.update(count, UpdateKind::Assign, &[next]);
+            s.context.constraint = Constraint::default();
+            s.op(Matmul::default(), &[x, weights])
+        })
+    };
+    let ends: Vec<Value> = (0..8).map(lane).collect();
+    let (plan, homes) = plan(&s.step(&ends), &cluster(16, 16, 4));
+    let mut held: BTreeMap<TaskId, usize> = BTreeMap::new();
+    for pair in homes.chunks(2) {
+        assert_eq!(pair[0], pair[1]);
+        *held.entry(pair[0][0]).or_default() += 1;
+    }
+    assert_eq!((running(&plan, "matmul"), running(&plan, "cos")), (held.clone(), held));
+    // Weights that were spread before the operations were placed would take each lane from task to task.
+    let pieces: usize = homes.chunks(12).map(|lane| lane.chunk_by(|a, b| a == b).count()).sum();
+    assert!(pieces <= 24, "{}", plan.description);
+}
+
 /// Eight layers of six blocks, each of which reads two below it. Every weight is updated from the result.
 fn lattice(seat: impl Fn(usize) -> Constraint) -> Step {
     let mut s = Sketch::default();

@@ -26,6 +26,7 @@ impl<'a> Problem<'a> {
         let machine = |id| machines.iter().position(|&machine| machine == id).expect("it has tasks");
         let problem = Problem {
             costs: flow.costs,
+            overlap: flow.overlap.min(flow.costs.steps_in_flight),
             jobs: Vec::new(),
             products: Vec::new(),
             units: Vec::new(),
@@ -240,8 +241,15 @@ impl Builder<'_, '_> {
     /// The unit that a node belongs to, narrowed to the tasks on which the node can run.
     fn unit(&mut self, id: NodeId) -> Result<usize, GraphError> {
         let (flow, room, anchor) = (self.flow, self.room, self.constraints.anchor(id));
+        let bytes = flow.least_memory(id);
+        let updated = || self.drifting_unit(self.updated_by(id)?);
+        if let Some(unit) = self.units.get(&anchor).copied().or_else(updated)
+            && self.problem.units[unit].tasks.iter().all(|&task| room.free_bytes[task] >= bytes)
+        {
+            return Ok(unit);
+        }
         let unit = *self.units.entry(anchor).or_insert(self.problem.units.len());
-        let (is_new, bytes) = (unit == self.problem.units.len(), flow.least_memory(id));
+        let is_new = unit == self.problem.units.len();
         let so_far =
             (!is_new).then(|| Allowed { tasks: self.problem.units[unit].tasks.clone(), is_named: true });
         let tasks = match so_far.or_else(|| self.only_choice(id, anchor)) {
@@ -270,9 +278,13 @@ impl Builder<'_, '_> {
         {
             return Some(Allowed::only(self.room.positions(self.placement.spreads[near.index()].as_ref()?)));
         }
-        let variable = *self.affinity?.updaters.get(&id).filter(|_| self.flow.is_free(id))?;
-        let home = self.homes(Some(variable).filter(|&variable| self.drifting_unit(variable).is_none())?)[0];
+        let home = self.homes(self.updated_by(id).filter(|&it| self.drifting_unit(it).is_none())?)[0];
         (self.room.free_bytes[home] >= self.flow.least_memory(id)).then(|| Allowed::only([home]))
+    }
+
+    /// The variable on whose task a node should run, as part of its update.
+    fn updated_by(&self, id: NodeId) -> Option<VariableRef> {
+        self.affinity?.updaters.get(&id).copied().filter(|_| self.flow.is_free(id))
     }
 
     /// As [`Room::with_memory`], but nodes that fit on any task share one list.

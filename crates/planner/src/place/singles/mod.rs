@@ -46,8 +46,8 @@ pub(super) struct Setting<'a> {
     pub affinity: Option<&'a Affinity>,
     /// Of the variables and the replicas.
     pub placement: &'a Placement,
-    /// The families of new variables that are placed along with the operations, whatever homes they have so far.
-    pub drifters: &'a [&'a Vec<VariableRef>],
+    /// The groups of new variables that are placed along with the operations, whatever homes they have so far.
+    pub drifters: &'a [Vec<VariableRef>],
     /// Whether to allow memory for every tensor at once.
     pub is_cautious: bool,
 }

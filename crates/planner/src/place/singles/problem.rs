@@ -72,6 +72,8 @@ pub(super) struct Unit {
 
 pub(super) struct Problem<'a> {
     pub costs: &'a Costs,
+    /// How many steps can be on the chain at once.
+    pub overlap: u32,
     /// Each after the makers of its inputs.
     pub jobs: Vec<Job>,
     pub products: Vec<Product>,

@@ -64,7 +64,8 @@ impl<'a> Estimator<'a> {
         self.load.tally(spots);
         let busy = || self.load.limits();
         let (process, busiest) = busy().max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or_default();
-        let overlap = if self.outline.is_chain { 1.0 } else { costs.steps_in_flight.into() };
+        let overlap =
+            f64::from(if self.outline.is_chain { self.problem.overlap } else { costs.steps_in_flight });
         self.bottleneck = (busiest > last_end / overlap).then_some(process);
         let path = last_end
             + MEAN_END_WEIGHT * mean_end

@@ -154,7 +154,7 @@ fn is_limited_by_chain(problem: &Problem) -> bool {
         longest = [longest[0].max(if job.is_update { chain } else { 0.0 }), longest[1].max(whole)];
         ends.push([chain, whole]);
     }
-    longest[0] * f64::from(problem.costs.steps_in_flight) > longest[1]
+    longest[0] * f64::from(problem.costs.steps_in_flight) > longest[1] * f64::from(problem.overlap)
 }
 
 /// Gives the segments, and the one that each job is in. A job joins the one segment that it waits for if that holds

@@ -34,8 +34,9 @@ impl Timing {
         let chain = updates().map(|job| starts[job] + jobs[job].seconds).fold(0.0, f64::max);
         let movable = || jobs.iter().filter(|job| matches!(job.site, Site::Unit(_))).map(|job| job.seconds);
         let latency = alone.into_iter().fold(0.0, f64::max) / f64::from(problem.costs.steps_in_flight);
-        let least_seconds =
-            movable().chain([chain, latency, movable().sum::<f64>() / problem.cores()]).fold(1e-6, f64::max);
+        let least_seconds = movable()
+            .chain([chain / f64::from(problem.overlap), latency, movable().sum::<f64>() / problem.cores()])
+            .fold(1e-6, f64::max);
         let horizon = chain.max(least_seconds / STRETCH);
         let mut ends = vec![f64::INFINITY; jobs.len()];
         updates().for_each(|job| ends[job] = horizon);
