@@ -64,6 +64,9 @@ That is 79% to 93% of the rate, and 72% to 89% by processor time. A profiled pai
 wake-ups and packets, the second route (6), the sum of the counts (5, since made a plain loop) and the reads of buckets (3). `evict_idle` has not been timed. Its stamps are divided by row and not by bucket, so their
 lookup is an exchange among all shards, on the chain.
 
+On a quiet Zen 3 of 32 cores, in turns of 25 s with no save, a hashed table made 3,869, 4,542 and 4,494 steps a minute, and a keyed one 3,879, 4,114 and 4,046. The first hashed run started slowly, and without
+its first 5 s each pair gives 89 to 91%. So the target is met.
+
 Not built: one trip, with the rows gathered by the shard that finds the key. It would save the second route and its transfers. But a bucket's eight rows can straddle two shards of the values, so shards would have to begin at multiples of eight.
 Owners still cannot take such a table, since it has updates that are not of its gradient's rows.
 

@@ -91,3 +91,7 @@ One compute machine was silent for a second in the second run, which paused it f
 
 **The run with faults gave no record, through a mistake in our script.** It had each master ask who led, and end itself if it did. One asked late enough to find that it had just been elected, so two of the three were killed, and `sw.fit` waited
 for a majority until we stopped it. Before that, 13 compute machines had lost power, and the job had gone on after 1.7 s. The run was not repeated.
+
+## `dlrm` on 60 machines, again
+
+**Question.** Small tables are now spread over all parameter machines, and a link that a save fills is no longer taken for cut. How near does the job now come to the limit of links of 1 Gbit/s? One box cannot hold its 97 GiB beside 400 towers.
