@@ -1,5 +1,6 @@
 """How a machine's processes start, and that none can hold up its neighbours."""
 
+import contextlib
 import os
 import signal
 from pathlib import Path
@@ -45,16 +46,63 @@ def test_steps_go_on_when_one_of_the_tasks_that_wake_together_is_struck(harm):
         assert state(session) == state_after(900)
 
 
+def local_on_cores(count, *tasks, machines):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[-count:])
+    try:
+        return sw.local(*tasks, machines=machines)
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
+def has_borrowed_a_core(pid):
+    return any(thread_name(thread) == "helper" for thread in Path(f"/proc/{pid}/task").iterdir())
+
+
+def thread_name(thread):
+    with contextlib.suppress(OSError):
+        return (thread / "comm").read_text().strip()
+
+
+def large_products(session):
+    g = sw.Graph()
+    weights = g.variable("weights", (512, 512), init=sw.init.uniform(-0.1, 0.1))
+    counter = g.variable("counter", (), "int64")
+
+    def tower():
+        return sw.square(sw.nn.gelu(sw.random.uniform((300, 512), seed=1, counter=counter) @ weights) - 1)
+
+    with g.place(task=["compute-0", "compute-1"]):
+        losses = sw.replicate(tower, 2)()
+    loss = losses.mean()
+    return session.compile(loss, [sw.optim.Adagrad(0.01).minimize(loss), counter.add(1)])
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 6, reason="it needs idle cores")
+@pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP])
+def test_tasks_that_borrow_cores_keep_their_bits_when_one_is_struck(harm):
+    with local_on_cores(6, 1, 2, machines=1) as cluster, cluster.session() as session:
+        step, losses, tasks = large_products(session), [], pids(cluster)
+
+        def borrower():
+            losses.append(float(step.run().value))
+            return next(filter(has_borrowed_a_core, [tasks["compute-0"], tasks["compute-1"]]), None)
+
+        pid = eventually(borrower)
+        futures = [step.submit() for _ in range(40)]
+        futures[10].result()
+        signals.send(pid, harm)
+        futures += [step.submit() for _ in range(20)]
+        losses += [float(future.result().value) for future in futures]
+    with sw.serial() as session:
+        step = large_products(session)
+        assert losses == [float(step.run().value) for _ in losses]
+
+
 @pytest.fixture
 def crowded_cluster():
     """Its machines all share one core."""
-    cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, [max(cores)])
-    try:
-        cluster = sw.local(3, 6, machines=3)
-    finally:
-        os.sched_setaffinity(0, cores)
-    with cluster:
+    with local_on_cores(1, 3, 6, machines=3) as cluster:
         yield cluster
 
 

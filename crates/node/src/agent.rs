@@ -117,7 +117,7 @@ impl AgentProcess {
         });
         let resolver = Resolver::new(waker.clone());
         let ringer = waker.clone();
-        let spawner = super::threads::spawner(|_| {}, move || ringer.wake_by_ref());
+        let spawner = super::threads::spawner(None, |_| {}, move || ringer.wake_by_ref());
         let relayed_answers = watch::Sender::new(());
         let leader_events =
             leader::start(masters, security, join.subscribe(), relayed_answers.subscribe(), waker)?;

@@ -14,6 +14,7 @@ mod heap;
 mod host;
 mod intake;
 mod leader;
+mod lending;
 mod main_thread;
 mod names;
 mod notice;

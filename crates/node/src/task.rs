@@ -8,13 +8,14 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use stepwise_fabric::local::{Channel, Layout, RegionPool, Segment, TaskSignals};
+use stepwise_fabric::local::{BusyCores, Channel, Layout, RegionPool, Segment, TaskSignals};
 use stepwise_trace::lag::RecentDelays;
 use stepwise_worker::{FromTask, PartId, Task, TaskOutput, ToTask};
 
 use super::affinity::WakeCore;
 use super::data::DataReader;
 use super::halts::HaltWatch;
+use super::lending::Helpers;
 use super::main_thread::{MainThreadWatch, Waits};
 use super::pace::Pace;
 use super::store::{Outcome, StoreThreads};
@@ -131,6 +132,7 @@ struct TaskProcess {
     /// What a slow task has yet to wait, to be as slow as it was told to be.
     owed: Duration,
     wake_core: Option<WakeCore>,
+    helpers: Option<Arc<Helpers>>,
     pace: Pace,
     bulk: Throttle<TaskOutput>,
     next_slow_read: Instant,
@@ -152,7 +154,12 @@ impl TaskProcess {
             std::thread::sleep(slowed.saturating_sub(time));
             segment.heartbeat(region).busy_nanoseconds.fetch_add(slowed.as_nanos() as u64, Relaxed);
         };
-        let spawner = super::threads::spawner(worked, move || ringer.wake_by_ref());
+        let (index, tasks) = setup.position;
+        let wake_core = WakeCore::of(index, tasks);
+        // Both are only for a machine that seems to have its host's cores to itself.
+        let busy_cores = wake_core.as_ref().map(|_| BusyCores::new(pool.segment().clone(), index as u16));
+        let helpers = busy_cores.map(|busy| Helpers::new(busy, index));
+        let spawner = super::threads::spawner(helpers.clone(), worked, move || ringer.wake_by_ref());
         let memory_bytes = usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX);
         Ok(Self {
             task: Task::default().with_clock(super::clock).isolating_users(memory_bytes, spawner),
@@ -162,7 +169,8 @@ impl TaskProcess {
             segment: pool.segment().clone(),
             channel: Channel::to_agent(pool, setup.channel),
             worked: Duration::ZERO,
-            wake_core: WakeCore::of(setup.position.0, setup.position.1),
+            wake_core,
+            helpers,
             setup,
             owed: Duration::ZERO,
             pace: Pace::default(),
@@ -264,6 +272,7 @@ impl TaskProcess {
         super::heap::warm_up();
         self.channel.prefetch();
         self.wake_core.iter_mut().filter(|_| rest.is_none()).for_each(WakeCore::release);
+        self.helpers.iter().for_each(|helpers| helpers.note_wake());
         self.worked = Duration::ZERO;
     }
 

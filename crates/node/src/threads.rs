@@ -5,20 +5,27 @@ use std::time::{Duration, Instant};
 
 use stepwise_worker::{Job, Spawner};
 
+use super::lending::Helpers;
+
 /// After each job, `worked` is told how long it took, and then `wake` is called.
 pub(super) fn spawner(
+    helpers: Option<Arc<Helpers>>,
     worked: impl Fn(Duration) + Send + Sync + 'static,
     wake: impl Fn() + Send + Sync + 'static,
 ) -> Spawner {
-    let hooks = Arc::new((worked, wake));
+    let hooks = Arc::new((helpers, worked, wake));
     Box::new(move |mut job: Job| {
         let shared = hooks.clone();
         let run = move || {
             if job.is_outranked {
-                use_only_idle_cores();
+                // A nice thread is not enough: a task that wakes never preempts one, and would wait out its slice.
+                set_policy(libc::SCHED_IDLE);
             }
-            let (began, (worked, wake)) = (Instant::now(), &*shared);
-            job.run();
+            let (began, (helpers, worked, wake)) = (Instant::now(), &*shared);
+            match helpers {
+                Some(helpers) if !job.is_outranked => helpers.beside_main_thread(|| job.run()),
+                _ => job.run(),
+            }
             worked(began.elapsed());
             drop(job);
             wake();
@@ -28,10 +35,10 @@ pub(super) fn spawner(
     })
 }
 
-/// A nice thread is not enough: a task that wakes never preempts one, and would wait out its slice.
+/// Puts the calling thread in one of the scheduling classes that have no priorities.
 #[allow(unsafe_code)]
-fn use_only_idle_cores() {
+pub(super) fn set_policy(policy: libc::c_int) {
     let parameter = libc::sched_param { sched_priority: 0 };
     // SAFETY: the call only reads its parameter, and changes this thread alone. If it fails, others are merely slower.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &raw const parameter) };
+    unsafe { libc::sched_setscheduler(0, policy, &raw const parameter) };
 }

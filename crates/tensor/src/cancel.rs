@@ -66,6 +66,11 @@ impl CancelToken {
         self.0.gives_way.store(true, Ordering::Relaxed);
     }
 
+    /// Whether [`Self::give_way`] has been called.
+    pub(crate) fn gives_way(&self) -> bool {
+        self.0.gives_way.load(Ordering::Relaxed)
+    }
+
     /// Whether [`Self::cancel`] has been called.
     pub fn is_cancelled(&self) -> bool {
         self.0.is_cancelled.load(Ordering::Relaxed)
@@ -89,7 +94,7 @@ pub fn check() {
         if token.0.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
             token.cancel();
         }
-        if token.0.gives_way.load(Ordering::Relaxed) && !token.is_cancelled() {
+        if token.gives_way() && !token.is_cancelled() {
             rest_if_cores_are_wanted();
         }
         if token.is_cancelled() {

@@ -11,6 +11,7 @@ mod error;
 mod form;
 pub mod fused_kernel;
 mod id;
+pub mod idle_cores;
 pub mod kernels;
 mod portions;
 mod prefault;

@@ -22,6 +22,7 @@ use rustix::time::{ClockId, Timespec, clock_gettime};
 use smallvec::SmallVec;
 
 use super::Segment;
+use super::busy_cores::Seats;
 
 /// How many tasks sleep on one futex.
 pub(super) const GROUP_TASKS: usize = u32::BITS as usize;
@@ -37,9 +38,14 @@ pub(super) struct Group {
     news: AtomicU32,
     /// The number of the agent's present sleep, or zero if it is awake or has been woken.
     agent_sleep: AtomicU32,
+    pub(super) seats: Seats,
 }
 
 impl Group {
+    pub(super) fn awake_tasks(&self) -> u32 {
+        self.awake.load(SeqCst)
+    }
+
     fn wake(&self, tasks: u32) {
         self.wake_futex(tasks & !self.awake.fetch_or(tasks, SeqCst));
     }
@@ -52,7 +58,7 @@ impl Group {
     }
 }
 
-fn group_and_bit(task: u16) -> (usize, u32) {
+pub(super) fn group_and_bit(task: u16) -> (usize, u32) {
     (usize::from(task) / GROUP_TASKS, 1 << (usize::from(task) % GROUP_TASKS))
 }
 

@@ -3,6 +3,8 @@
 //! A head's scores never leave the cache, and the gradient works them out again. The products and the softmax are the ordinary ones,
 //! so the bits are those of the definition in `graph/src/ops/fused`.
 
+use std::sync::{Mutex, PoisonError};
+
 use super::checks::check_same_type;
 use super::isa::vectorized;
 use super::matmul::{Matrix, Tiled};
@@ -12,7 +14,13 @@ use super::softmax::{LINES, softmax_gradient_lines, softmax_lines};
 use super::walk::{broadcast, check_stretches, strides};
 use super::{Pairwise, broadcast_to, check_float, sum_to};
 use crate::cancel::{self, Counter};
+use crate::idle_cores::Borrowed;
 use crate::{DType, Result, Shape, Tensor, copy_row, ensure, prefetch};
+
+/// What the softmax of one score costs, in multiply-adds.
+const SOFTMAX_COST: usize = 64;
+/// Larger heads stay on the task's own thread, since the memory of the others is not counted.
+const MOST_SHARED_ELEMENTS: usize = 512 << 10;
 
 /// One call, with its shapes checked.
 pub struct Attention<'a> {
@@ -121,18 +129,32 @@ impl<'a> Attention<'a> {
         if shape.contains(&0) || value.rows == 0 {
             return Tensor::zeros(dtype, &shape);
         }
-        let (mut output, mut room) = (Tensor::scratch(dtype, &shape)?, self.room()?);
-        let (layout, mut one) =
-            (Heads::new(&shape, self.is_interleaved)?, Tensor::scratch(dtype, &[query.rows, value.columns])?);
+        let (mut output, layout) =
+            (Tensor::scratch(dtype, &shape)?, Heads::new(&shape, self.is_interleaved)?);
         for_type!(floats, dtype, |T| {
-            for head in 0..self.stack.iter().product() {
-                self.weigh::<T>(head, &mut room)?;
-                let weights = Matrix::of(&room.weights).some_columns(0..value.rows);
-                T::tiles().multiply(one.values_mut(), weights, Matrix::of(&room.operands[0]))?;
-                self.put::<T>(output.values_mut(), &layout, head, one.values());
-            }
-            Ok(output)
-        })
+            let output = Mutex::new(output.values_mut());
+            self.share_heads(|heads| {
+                let (mut room, mut one) =
+                    (self.room()?, Tensor::scratch(dtype, &[query.rows, value.columns])?);
+                for head in heads {
+                    self.weigh::<T>(head, &mut room)?;
+                    let weights = Matrix::of(&room.weights).some_columns(0..value.rows);
+                    T::tiles().multiply(one.values_mut(), weights, Matrix::of(&room.operands[0]))?;
+                    self.put::<T>(&output, &layout, head, one.values());
+                }
+                Ok(())
+            })
+        })?;
+        Ok(output)
+    }
+
+    /// Calls `work` on one thread or several, with the heads that each is to take.
+    fn share_heads(&self, work: impl Fn(&mut dyn Iterator<Item = usize>) -> Result<()> + Sync) -> Result<()> {
+        let ([value, key, query], heads) = (&self.layouts, self.stack.iter().product());
+        let features = key.columns + value.columns;
+        let is_small = (query.rows + features).saturating_mul(key.rows + features) <= MOST_SHARED_ELEMENTS;
+        let each = if is_small { query.rows * key.rows * (features + SOFTMAX_COST) } else { 0 };
+        Borrowed::for_effort(each.saturating_mul(heads)).share(0..heads, work)
     }
 
     /// The gradients of the values, the keys and the queries.
@@ -148,21 +170,32 @@ impl<'a> Attention<'a> {
             .layouts
             .each_ref()
             .map(|it| Tensor::scratch(dtype, &self.shape_for(it.rows, it.columns))))?;
-        for_type!(floats, dtype, |T| self.pass_back::<T>(grad, &mut whole))?;
+        for_type!(floats, dtype, |T| {
+            let outputs = whole.each_mut().map(|it| Mutex::new(it.values_mut()));
+            self.share_heads(|heads| self.pass_back::<T>(heads, grad, &outputs))
+        })?;
         all([0, 1, 2].map(|at| sum_to(&whole[at], self.operands[at].shape())))
     }
 
-    fn pass_back<T: Real + Tiled>(&self, grad: &Tensor, outputs: &mut [Tensor; 3]) -> Result<()> {
+    fn pass_back<T: Real + Tiled>(
+        &self,
+        heads: &mut dyn Iterator<Item = usize>,
+        grad: &Tensor,
+        outputs: &[Mutex<&mut [T]>; 3],
+    ) -> Result<()> {
         let ([value, key, query], tiles, mut room) = (&self.layouts, T::tiles(), self.room()?);
         let (keys, width) = (key.rows, room.weights.shape()[1]);
-        let layouts = all(outputs.each_ref().map(|it| Heads::new(it.shape(), self.is_interleaved)))?;
+        let layouts = all(self
+            .layouts
+            .each_ref()
+            .map(|it| Heads::new(&self.shape_for(it.rows, it.columns), self.is_interleaved)))?;
         let layout = Heads::new(grad.shape(), self.is_interleaved)?;
         let shapes = [[query.rows, value.columns], [query.rows, width], [LINES.min(query.rows), width]];
         let [mut of_output, mut of_weights, mut spare] =
             all(shapes.map(|it| Tensor::scratch(T::DTYPE, &it)))?;
         let mut values_transposed = Tensor::zeros(T::DTYPE, &[value.columns, width])?;
         let mut results = all(room.operands.each_ref().map(|it| Tensor::scratch(T::DTYPE, it.shape())))?;
-        for head in 0..self.stack.iter().product() {
+        for head in heads {
             self.weigh::<T>(head, &mut room)?;
             self.take::<T>(of_output.values_mut(), &layout, head, grad.values());
             let (weights, of_output) =
@@ -188,8 +221,8 @@ impl<'a> Attention<'a> {
                 tiles.multiply(results[2].values_mut(), of_scores, Matrix::of(&room.operands[1]))?;
                 self.scale::<T>(results[2].values_mut());
             }
-            for ((output, layout), result) in outputs.iter_mut().zip(&layouts).zip(&results) {
-                self.put::<T>(output.values_mut(), layout, head, result.values());
+            for ((output, layout), result) in outputs.iter().zip(&layouts).zip(&results) {
+                self.put::<T>(output, layout, head, result.values());
             }
         }
         Ok(())
@@ -287,7 +320,8 @@ impl<'a> Attention<'a> {
     }
 
     /// Copies one head's matrix into a tensor.
-    fn put<T: Real>(&self, whole: &mut [T], layout: &Heads, head: usize, dense: &[T]) {
+    fn put<T: Real>(&self, whole: &Mutex<&mut [T]>, layout: &Heads, head: usize, dense: &[T]) {
+        let whole = &mut **whole.lock().unwrap_or_else(PoisonError::into_inner);
         let start = layout.start(head, &self.stack);
         for (row, dense) in dense.chunks_exact(layout.columns.max(1)).enumerate() {
             copy_row(&mut whole[start + row * layout.row_stride..][..layout.columns], dense);

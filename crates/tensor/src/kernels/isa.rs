@@ -43,7 +43,7 @@ impl Isa {
     }
 
     #[inline]
-    pub(super) fn current() -> Self {
+    pub(crate) fn current() -> Self {
         CHOSEN.get().unwrap_or_else(Self::choose)
     }
 

@@ -7,10 +7,11 @@ use std::cell::RefCell;
 
 use super::lanes::{Lanes, Portable};
 use super::lines;
-use super::packed::{self, Chains};
+use super::packed::{self, Chains, Pieces, Product};
 use super::sums::{self, Term};
 use super::tiles::{self, Matrix};
 use crate::cancel::{self, Counter, STRETCH};
+use crate::idle_cores::Borrowed;
 use crate::kernels::{Isa, Number, Pairwise, accumulate};
 use crate::rows::claim_line;
 use crate::{Result, Tensor};
@@ -33,7 +34,7 @@ thread_local! {
     static ROOM: RefCell<Vec<u8>> = RefCell::new(vec![0; packed::ROOM_BYTES + LINE_BYTES]);
 }
 
-type Packed<T> = unsafe fn(&mut [T], [Matrix<'_, T>; 2], Chains, &mut [T]);
+type Packed<T> = unsafe fn(&Product<'_, T>, Pieces<'_>, &mut [T]);
 
 /// The tiles for one type, compiled for an instruction set that this processor has.
 pub(in crate::kernels) struct Tiles<T> {
@@ -74,9 +75,9 @@ macro_rules! tiled {
                             unsafe { sums::sum::<$lanes>(output, terms, room) }
                         }
                         #[target_feature(enable = $features)]
-                        fn packed(output: &mut [$type], factors: [Matrix<'_, $type>; 2], chains: Chains, room: &mut [$type]) {
+                        fn packed(product: &Product<'_, $type>, pieces: Pieces<'_>, room: &mut [$type]) {
                             // SAFETY: as above.
-                            unsafe { packed::product::<$lanes>(output, factors, chains, room) }
+                            unsafe { packed::product::<$lanes>(product, pieces, room) }
                         }
                         #[target_feature(enable = $features)]
                         fn fold<const GREATEST: bool>(results: &mut [$type], x: &[$type]) {
@@ -127,8 +128,7 @@ impl<T: Number> Tiles<T> {
         let (length, rest) =
             (depth - first_depth, [a.some_columns(first_depth..depth), b.some_rows(first_depth..depth)]);
         if Pairwise::ELEMENTS.split(length).is_none() && self.is_worth_packing(rest) {
-            self.pack_and_multiply(output, rest, Chains { length, adds_first: true });
-            return Ok(());
+            return self.pack_and_multiply(output, rest, Chains { length, adds_first: true });
         }
         let mut second = Tensor::scratch(T::DTYPE, &[output.len()])?;
         product(second.values_mut(), first_depth..depth)?;
@@ -151,7 +151,7 @@ impl<T: Number> Tiles<T> {
             let together = (packed::MOST_DEPTH / 2 / length).max(1);
             for from in (0..count).step_by(together) {
                 let chains = Chains { length, adds_first: from > 0 };
-                self.pack_and_multiply(output, pieces(from, count.min(from + together)), chains);
+                self.pack_and_multiply(output, pieces(from, count.min(from + together)), chains)?;
             }
             return Ok(());
         };
@@ -169,12 +169,17 @@ impl<T: Number> Tiles<T> {
             && (rows + columns) * depth + rows * columns >= LEAST_PACKED_ELEMENTS
     }
 
-    fn pack_and_multiply(&self, output: &mut [T], factors: [Matrix<'_, T>; 2], chains: Chains) {
-        ROOM.with_borrow_mut(|room| {
-            let start = room.as_ptr().align_offset(LINE_BYTES);
-            let room = bytemuck::cast_slice_mut(&mut room[start..][..packed::ROOM_BYTES]);
-            // SAFETY: `Isa::current` names only sets that the processor has.
-            unsafe { (self.packed)(output, factors, chains, room) }
+    fn pack_and_multiply(&self, output: &mut [T], factors: [Matrix<'_, T>; 2], chains: Chains) -> Result<()> {
+        let cores = Borrowed::for_effort(output.len().saturating_mul(factors[1].shape()[0]));
+        let product = Product::new(output, factors, chains, self.width, cores.threads());
+        cores.share(product.pieces(), |pieces| {
+            ROOM.with_borrow_mut(|room| {
+                let start = room.as_ptr().align_offset(LINE_BYTES);
+                let room = bytemuck::cast_slice_mut(&mut room[start..][..packed::ROOM_BYTES]);
+                // SAFETY: `Isa::current` names only sets that the processor has, and each piece goes to one thread.
+                unsafe { (self.packed)(&product, pieces, room) };
+                Ok(())
+            })
         })
     }
 
@@ -201,8 +206,11 @@ impl<T: Number> Tiles<T> {
     fn multiply_leaf(&self, output: &mut [T], a: Matrix<'_, T>, b: Matrix<'_, T>) -> Result<()> {
         let ([rows, _], [_, columns]) = (a.shape(), b.shape());
         if self.is_worth_packing([a, b]) {
-            self.pack_and_multiply(output, [a, b], Chains { length: b.shape()[0], adds_first: false });
-            return Ok(());
+            return self.pack_and_multiply(
+                output,
+                [a, b],
+                Chains { length: b.shape()[0], adds_first: false },
+            );
         }
         let flipped_cost = self.cost(b.transposed(), a.transposed()) + self.transpose_cost([rows, columns]);
         if self.cost(a, b) <= flipped_cost {

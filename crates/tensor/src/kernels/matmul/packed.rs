@@ -4,6 +4,8 @@
 //! A tile runs the whole length of a leaf, so the output is written once, and from left to right.
 #![allow(unsafe_code)]
 
+use std::marker::PhantomData;
+
 use super::lanes::Lanes;
 use super::tile::{Ahead, Factors, Place, STEPS_A_TURN, Tile};
 use super::tiles::{Matrix, transpose};
@@ -19,6 +21,10 @@ const STRIP_ROWS: usize = 48;
 const TILE_ROWS: usize = 6;
 /// How many rows ahead of its copying a matrix is fetched.
 const PACKED_ROWS_AHEAD: usize = 12;
+/// Threads that share a product take about this many pieces each, so that they end together.
+const PIECES_A_THREAD: usize = 4;
+/// The most multiply-adds in a piece. A borrowed core is given back only between two.
+const LARGEST_PIECE: usize = 16 << 20;
 /// The longest summed axis that is packed at once, which is a leaf of its tree.
 pub(super) const MOST_DEPTH: usize = 1024;
 /// The room that a packed product needs for its copies.
@@ -47,30 +53,88 @@ struct Block<T> {
     ahead: Ahead,
 }
 
-/// Writes or adds `a × b`, densely.
+/// One product, which is made a piece at a time: some rows of one block of columns.
+pub(super) struct Product<'a, T> {
+    output: *mut T,
+    borrowed: PhantomData<&'a mut [T]>,
+    factors: [Matrix<'a, T>; 2],
+    chains: Chains,
+    /// The columns of a panel.
+    panel: usize,
+    /// The rows and columns of a whole piece.
+    piece: [usize; 2],
+}
+
+// SAFETY: pieces do not overlap in the output, and `product` requires that each is made once.
+unsafe impl<T: Sync> Sync for Product<'_, T> {}
+
+impl<'a, T: Number> Product<'a, T> {
+    /// For vectors of so many `lanes`, and so many `threads`.
+    pub fn new(
+        output: &'a mut [T],
+        factors @ [a, b]: [Matrix<'a, T>; 2],
+        chains: Chains,
+        lanes: usize,
+        threads: usize,
+    ) -> Self {
+        let ([rows, depth], [_, columns]) = (a.shape(), b.shape());
+        assert!(
+            depth == b.shape()[0] && output.len() == rows * columns && depth.is_multiple_of(chains.length)
+        );
+        let (panel, bytes) = if lanes * size_of::<T>() == 64 {
+            (4 * lanes, BLOCK_BYTES)
+        } else {
+            (2 * lanes, BLOCK_BYTES / 2)
+        };
+        let pieces = if threads == 1 { 1 } else { PIECES_A_THREAD * threads };
+        let blocks = columns.div_ceil(bytes / size_of::<T>() / depth / panel * panel);
+        let width = columns.div_ceil(blocks).next_multiple_of(panel);
+        let height = rows.div_ceil(pieces.div_ceil(blocks)).min(LARGEST_PIECE / (width * depth));
+        let height = height.max(1).next_multiple_of(STRIP_ROWS);
+        Self {
+            output: output.as_mut_ptr(),
+            borrowed: PhantomData,
+            factors,
+            chains,
+            panel,
+            piece: [height, width],
+        }
+    }
+
+    /// The first row and column of each piece, block by block.
+    pub fn pieces(&self) -> impl Iterator<Item = [usize; 2]> + use<T> {
+        let ([height, width], rows) = (self.piece, self.factors[0].shape()[0]);
+        let lefts = (0..self.factors[1].shape()[1]).step_by(width);
+        lefts.flat_map(move |left| (0..rows).step_by(height).map(move |top| [top, left]))
+    }
+}
+
+/// Some of a product's [`Product::pieces`].
+pub(super) type Pieces<'a> = &'a mut dyn Iterator<Item = [usize; 2]>;
+
+/// Writes or adds some pieces of `a × b`, densely.
 ///
 /// # Safety
 ///
-/// The processor must have `V`'s instruction set.
+/// The processor must have `V`'s instruction set, and the product must be for its vectors. No other call may be given these pieces.
 #[inline(always)]
 pub(super) unsafe fn product<V: Lanes>(
-    output: &mut [V::Element],
-    [a, b]: [Matrix<'_, V::Element>; 2],
-    chains: Chains,
+    product: &Product<'_, V::Element>,
+    pieces: Pieces<'_>,
     room: &mut [V::Element],
 ) {
+    let Product { output, factors: [a, b], chains, piece: [height, width], .. } = *product;
     let ([rows, depth], [_, columns]) = (a.shape(), b.shape());
-    assert!(depth == b.shape()[0] && output.len() == rows * columns && depth.is_multiple_of(chains.length));
-    let (panel, bytes) =
-        if V::PLENTIFUL { (4 * V::WIDTH, BLOCK_BYTES) } else { (2 * V::WIDTH, BLOCK_BYTES / 2) };
-    let most = bytes / size_of::<V::Element>() / depth / panel * panel;
-    let width = columns.div_ceil(columns.div_ceil(most)).next_multiple_of(panel);
-    let (panels, strip) = room.split_at_mut(width * depth);
-    for left in (0..columns).step_by(width) {
+    let panel = if V::PLENTIFUL { 4 * V::WIDTH } else { 2 * V::WIDTH };
+    assert_eq!(panel, product.panel);
+    let ((panels, strip), mut packed) = (room.split_at_mut(width * depth), None);
+    for [top, left] in pieces {
         let b = b.some_columns(left..columns.min(left + width));
-        // SAFETY: the caller vouches for the instruction set.
-        unsafe { pack::<V>(panels, b, panel) };
-        for top in (0..rows).step_by(STRIP_ROWS) {
+        if packed.replace(left) != Some(left) {
+            // SAFETY: the caller vouches for the instruction set.
+            unsafe { pack::<V>(panels, b, panel) };
+        }
+        for top in (top..rows.min(top + height)).step_by(STRIP_ROWS) {
             crate::cancel::check();
             let a = a.some_rows(top..rows.min(top + STRIP_ROWS));
             // SAFETY: as above, and each row of tiles lies within the strip, the block and the output.
@@ -89,7 +153,7 @@ pub(super) unsafe fn product<V: Lanes>(
                         a: first.add(row * a_strides[0]),
                         a_strides,
                         b: panels.as_ptr(),
-                        output: output.as_mut_ptr().add((top + row) * columns + left),
+                        output: output.add((top + row) * columns + left),
                         output_stride: columns,
                         depth,
                         columns: b.shape()[1],

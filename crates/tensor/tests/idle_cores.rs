@@ -1,0 +1,135 @@
+//! Kernels that borrow idle cores.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+use stepwise_tensor::cancel::CancelToken;
+use stepwise_tensor::idle_cores::{self, Job};
+use stepwise_tensor::kernels::random::Stream;
+use stepwise_tensor::kernels::{self, Attention, GeluForm, Isa};
+use stepwise_tensor::{DType, Tensor};
+
+fn random(dtype: DType, shape: &[usize]) -> Tensor {
+    let mut tensor = Tensor::scratch(dtype, shape).unwrap();
+    Stream::new(shape.iter().sum::<usize>() as u64).fill_uniform(&mut tensor, 0, -2.0, 2.0).unwrap();
+    tensor
+}
+
+/// Lends so many cores, each of which does this with its job. The result counts the jobs.
+fn lend(cores: usize, start: impl Fn(Job) + Clone + 'static) -> Rc<Cell<usize>> {
+    let jobs = Rc::new(Cell::new(0));
+    let counted = jobs.clone();
+    let core = move |job| {
+        counted.set(counted.get() + 1);
+        start(job)
+    };
+    idle_cores::lend(Box::new(move |wanted| {
+        (0..cores.min(wanted)).map(|_| Box::new(core.clone()) as _).collect()
+    }));
+    jobs
+}
+
+fn on_a_thread(job: Job) {
+    std::thread::spawn(move || job.run(&|| true));
+}
+
+/// Another thread takes two pieces and gives its core back, before the kernel's own thread takes any.
+fn for_two_pieces(job: Job) {
+    let help = move || {
+        let asked = Cell::new(0);
+        job.run(&|| asked.replace(asked.get() + 1) < 2);
+        assert!(asked.get() > 0);
+    };
+    std::thread::spawn(help).join().unwrap();
+}
+
+fn assert_same_on_more_cores(kernel: impl Fn() -> Vec<Tensor>) {
+    lend(0, drop);
+    let alone = kernel();
+    for (isa, cores) in [(Isa::Portable, 2), (Isa::Avx2, 1), (Isa::Avx2, 3), (Isa::Avx512, 9)] {
+        isa.limit_this_thread();
+        for start in [on_a_thread, for_two_pieces, drop] {
+            let jobs = lend(cores, start);
+            assert!(kernel() == alone && jobs.get() > 0, "{isa:?} with {cores} more");
+        }
+    }
+}
+
+#[test]
+fn products_keep_their_bits() {
+    for (dtype, [m, k, n]) in
+        [(DType::F32, [97, 2100, 301]), (DType::F64, [3001, 65, 47]), (DType::F32, [33, 99, 2999])]
+    {
+        for [flips_a, flips_b] in [[false, false], [false, true], [true, false]] {
+            let a = random(dtype, &if flips_a { [k, m] } else { [m, k] });
+            let b = random(dtype, &if flips_b { [n, k] } else { [k, n] });
+            assert_same_on_more_cores(|| vec![kernels::matmul(&a, flips_a, &b, flips_b).unwrap()]);
+        }
+    }
+    let [a, b] = [101, 259].map(|columns| random(DType::F32, &[23, 50, columns]));
+    assert_same_on_more_cores(|| vec![kernels::sum_over_stack(&a, &b).unwrap()]);
+}
+
+#[test]
+fn attention_keeps_its_bits() {
+    let [value, key, query, grad] = [[70, 9], [70, 20], [61, 20], [61, 9]]
+        .map(|[rows, columns]| random(DType::F32, &[11, rows, 3, columns]));
+    let (factor, mask) = (Tensor::scalar(0.3f32), random(DType::F32, &[11, 1, 1, 70]));
+    let attention = Attention::new([&value, &key, &query], &factor, Some(&mask), true).unwrap();
+    assert_same_on_more_cores(|| vec![attention.forward().unwrap()]);
+    assert_same_on_more_cores(|| attention.backward(&grad).unwrap().into());
+}
+
+#[test]
+fn gelu_keeps_its_bits_whether_or_not_it_works_in_place() {
+    let (fresh, form) = (|| random(DType::F32, &[300_007]), GeluForm::Divided);
+    let (x, grad) = (fresh(), kernels::gelu(form, &mut fresh()).unwrap());
+    assert_same_on_more_cores(|| {
+        [fresh(), x.clone()].map(|mut x| kernels::gelu(form, &mut x).unwrap()).into()
+    });
+    let gradient = |mut x| kernels::gelu_gradient(form, &mut x, &mut grad.clone()).unwrap();
+    assert_same_on_more_cores(|| [fresh(), x.clone()].map(gradient).into());
+}
+
+fn square() -> impl Fn() -> Vec<Tensor> {
+    let x = random(DType::F32, &[300, 300]);
+    move || vec![kernels::matmul(&x, false, &x, false).unwrap()]
+}
+
+#[test]
+fn a_product_is_cancelled_though_only_another_thread_notices() {
+    let (product, token, has_ended) = (square(), CancelToken::default(), Cell::new(false));
+    let own = token.clone();
+    lend(1, move |job| {
+        own.cancel();
+        for_two_pieces(job);
+    });
+    token.run(|| has_ended.set(!product().is_empty()));
+    assert!(!has_ended.get());
+    assert_same_on_more_cores(product);
+}
+
+#[test]
+fn a_panic_in_another_thread_is_the_kernels_own() {
+    lend(1, |job| std::thread::spawn(move || job.run(&|| panic!("in a piece"))).join().unwrap());
+    let panic = catch_unwind(AssertUnwindSafe(square())).unwrap_err();
+    assert_eq!(panic.downcast_ref(), Some(&"in a piece"));
+}
+
+#[test]
+fn a_job_that_starts_after_its_kernel_has_ended_does_nothing() {
+    let (sender, late) = std::sync::mpsc::channel();
+    lend(1, move |job| sender.send(job).unwrap());
+    square()();
+    let was_asked = Cell::new(false);
+    late.try_recv().unwrap().run(&|| was_asked.replace(true));
+    assert!(!was_asked.get());
+}
+
+#[test]
+fn work_that_gives_way_borrows_nothing() {
+    let (jobs, token) = (lend(3, on_a_thread), CancelToken::default());
+    token.give_way();
+    assert!(token.run(square()).is_some() && jobs.get() == 0);
+}
