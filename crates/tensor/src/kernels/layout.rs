@@ -5,7 +5,9 @@ use super::matmul::transpose_matrices;
 use super::walk::{Around, Walk, check_stretches, splice, strides};
 use super::{check_axis, check_permutation};
 use crate::cancel::{self, Counter, in_stretches};
-use crate::{Element, Result, Shape, Tensor, TensorError, ensure, mismatch, prefetch, prefetch_output};
+use crate::{
+    Element, Result, Shape, Tensor, TensorError, copy_row, ensure, mismatch, prefetch, prefetch_output,
+};
 
 /// A matrix with a side shorter than this would leave most of each vector empty.
 const LEAST_SQUARE: usize = 16;
@@ -62,6 +64,8 @@ pub fn transpose(x: &Tensor, axes: &[usize]) -> Result<Tensor> {
 const FAR_BYTES: usize = 4096;
 /// So many of a slice's runs are fetched ahead, and so many of each part's are joined before the next part's.
 const BLOCKS_AT_ONCE: usize = 8;
+/// How many parts ahead of its joining a part is fetched.
+const PARTS_AHEAD: usize = 3;
 
 /// Evenly spaced positions on an axis of some length.
 #[derive(Clone, Copy, Debug)]
@@ -213,11 +217,17 @@ pub fn concat(parts: &[Tensor], axis: usize) -> Result<Tensor> {
     );
     for start in (0..blocks).step_by(band) {
         let (end, mut first) = (blocks.min(start + band), 0);
-        for part in parts {
+        for (index, part) in parts.iter().enumerate() {
             let (bytes, source) = (part.shape()[axis] * row_bytes, part.bytes());
+            // A part's runs for one band are too few for the processor to fetch them ahead by itself.
+            if let Some(later) = parts.get(index + PARTS_AHEAD).filter(|_| band < blocks) {
+                let bytes = later.shape()[axis] * row_bytes;
+                later.bytes()[start * bytes..end * bytes].chunks(512).take(BLOCKS_AT_ONCE).for_each(prefetch);
+            }
             for block in start..end {
+                prefetch_output(&whole[block * length * row_bytes + first..][..bytes]);
                 covered.add(bytes);
-                cancel::copy(
+                copy_row(
                     &mut whole[block * length * row_bytes + first..][..bytes],
                     &source[block * bytes..][..bytes],
                 );

@@ -15,7 +15,7 @@ use crate::rows::prefetch_far;
 /// The most bytes of the right factor that are packed at once: half the second-level cache of a processor with AVX-512. Others get
 /// half of this.
 const BLOCK_BYTES: usize = 512 << 10;
-/// How many rows of a transposed left factor are packed at once. Every tile's height divides it, and so does every vector's width.
+/// How many rows of a transposed left factor are packed at once. A whole tile's height divides it.
 const STRIP_ROWS: usize = 48;
 /// The height of a whole tile.
 const TILE_ROWS: usize = 6;
@@ -27,8 +27,10 @@ const PIECES_A_THREAD: usize = 4;
 const LARGEST_PIECE: usize = 16 << 20;
 /// The longest summed axis that is packed at once, which is a leaf of its tree.
 pub(super) const MOST_DEPTH: usize = 1024;
+/// Each tile's part of a packed strip has room for so many more steps, so that the parts do not compete for the same sets of the cache.
+const SPARE_STEPS: usize = 8;
 /// The room that a packed product needs for its copies.
-pub(super) const ROOM_BYTES: usize = BLOCK_BYTES + STRIP_ROWS * MOST_DEPTH * size_of::<f64>();
+pub(super) const ROOM_BYTES: usize = BLOCK_BYTES + STRIP_ROWS * (MOST_DEPTH + SPARE_STEPS) * size_of::<f64>();
 
 /// How the summed axis is cut into chains of multiply-adds, which are added to the output in turn.
 #[derive(Clone, Copy)]
@@ -88,6 +90,8 @@ impl<'a, T: Number> Product<'a, T> {
         };
         let pieces = if threads == 1 { 1 } else { PIECES_A_THREAD * threads };
         let blocks = columns.div_ceil(bytes / size_of::<T>() / depth / panel * panel);
+        // Threads that share a block each pack it, so a wide product is divided by columns.
+        let blocks = blocks.max(pieces.min(pieces * columns / rows));
         let width = columns.div_ceil(blocks).next_multiple_of(panel);
         let height = rows.div_ceil(pieces.div_ceil(blocks)).min(LARGEST_PIECE / (width * depth));
         let height = height.max(1).next_multiple_of(STRIP_ROWS);
@@ -139,18 +143,18 @@ pub(super) unsafe fn product<V: Lanes>(
             let a = a.some_rows(top..rows.min(top + STRIP_ROWS));
             // SAFETY: as above, and each row of tiles lies within the strip, the block and the output.
             unsafe {
-                let (first, a_strides) = if a.has_dense_rows() {
-                    a.at(0, 0)
+                let ((first, a_strides), tile_stride) = if a.has_dense_rows() {
+                    (a.at(0, 0), TILE_ROWS * a.at(0, 0).1[0])
                 } else {
-                    pack::<V>(strip, a.transposed(), STRIP_ROWS);
-                    (strip.as_ptr(), [1, STRIP_ROWS])
+                    let tile_stride = pack_strip(strip, a.transposed());
+                    ((strip.as_ptr(), [1, TILE_ROWS]), tile_stride)
                 };
                 let mut row = 0;
                 while row < a.shape()[0] {
                     let turns = b.shape()[1].div_ceil(panel) * depth / STEPS_A_TURN;
                     let block = Block {
                         ahead: ahead_of(a, row, turns),
-                        a: first.add(row * a_strides[0]),
+                        a: first.add(row / TILE_ROWS * tile_stride + row % TILE_ROWS * a_strides[0]),
                         a_strides,
                         b: panels.as_ptr(),
                         output: output.add((top + row) * columns + left),
@@ -233,6 +237,35 @@ unsafe fn pack<V: Lanes>(panels: &mut [V::Element], x: Matrix<'_, V::Element>, w
     }
 }
 
+/// Copies a strip of a transposed left factor, given as it is stored. Each tile's part is dense, so it stays in the first-level cache while
+/// the panels pass. Returns the distance from one part to the next.
+#[inline(always)]
+fn pack_strip<T: Number>(strip: &mut [T], x: Matrix<'_, T>) -> usize {
+    let [depth, rows] = x.shape();
+    let tile_stride = (depth + SPARE_STEPS) * TILE_ROWS;
+    assert!(x.has_dense_rows() && rows.div_ceil(TILE_ROWS) * tile_stride <= strip.len());
+    for step in 0..depth {
+        let (from, [stride, _]) = x.at(step, 0);
+        for line in 0..=STRIP_ROWS * size_of::<T>() / 64 {
+            prefetch_far(from.wrapping_add(PACKED_ROWS_AHEAD * stride).wrapping_byte_add(64 * line));
+        }
+        // SAFETY: only the row's own elements are read, and the room was checked above.
+        let mut copy = |tile: usize, count: usize| unsafe {
+            let to = strip.as_mut_ptr().add(tile * tile_stride + step * TILE_ROWS);
+            to.copy_from_nonoverlapping(from.add(tile * TILE_ROWS), count);
+        };
+        if rows == STRIP_ROWS {
+            (0..STRIP_ROWS / TILE_ROWS).for_each(|tile| copy(tile, TILE_ROWS));
+        } else {
+            (0..rows / TILE_ROWS).for_each(|tile| copy(tile, TILE_ROWS));
+            if !rows.is_multiple_of(TILE_ROWS) {
+                copy(rows / TILE_ROWS, rows % TILE_ROWS);
+            }
+        }
+    }
+    tile_stride
+}
+
 /// Computes `ROWS` rows of a block, and returns `ROWS`.
 ///
 /// # Safety
@@ -286,8 +319,8 @@ unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
             if first > 0 || chains.adds_first {
                 tile.add_stored(place);
             }
-            tile.store(place);
+            first += chains.length;
+            if first < depth { tile.put_aside(place) } else { tile.store(place) }
         }
-        first += chains.length;
     }
 }

@@ -39,7 +39,7 @@ struct Strip<T> {
     factors: Factors<T>,
     place: Place<T>,
     rows: usize,
-    /// The same columns of the earliest sum that is added to it. The later ones follow, a patch apart.
+    /// The same columns of the earliest sum that is added to it, whose rows are dense. The later ones follow, a patch apart.
     earliest: *mut T,
     joins: usize,
 }
@@ -80,22 +80,15 @@ pub(super) unsafe fn sum<V: Lanes>(
                     let factors = Factors { a, a_strides, b, b_stride, depth, last_lanes };
                     // SAFETY: the strip lies within the room and all the matrices, whose sizes were checked above.
                     unsafe {
-                        let earliest = room.add(unjoined * PATCH_ROWS * PATCH_COLUMNS + column);
-                        let (first, stride) = match index + 1 == terms.len() {
-                            true => (output.add(top * columns + left + column), columns),
-                            false => (earliest, PATCH_COLUMNS),
-                        };
-                        let strip = Strip {
-                            factors,
-                            place: Place { first, stride, last_lanes },
-                            rows,
-                            earliest,
-                            joins,
-                        };
+                        let earliest = room.add(unjoined * PATCH_ROWS * PATCH_COLUMNS + column * PATCH_ROWS);
+                        let first = output.add(top * columns + left + column);
+                        let place = Place { first, stride: columns, last_lanes };
+                        let strip = Strip { factors, place, rows, earliest, joins };
+                        let is_last = index + 1 == terms.len();
                         match vectors {
-                            4 if V::PLENTIFUL => sweep::<V, 4>(strip),
-                            2 => sweep::<V, 2>(strip),
-                            _ => sweep::<V, 1>(strip),
+                            4 if V::PLENTIFUL => sweep::<V, 4>(strip, is_last),
+                            2 => sweep::<V, 2>(strip, is_last),
+                            _ => sweep::<V, 1>(strip, is_last),
                         }
                     }
                 }
@@ -109,18 +102,39 @@ pub(super) unsafe fn sum<V: Lanes>(
 ///
 /// As for [`tile`], for all the strip's rows.
 #[inline(always)]
-unsafe fn sweep<V: Lanes, const VECTORS: usize>(strip: Strip<V::Element>) {
+unsafe fn sweep<V: Lanes, const VECTORS: usize>(strip: Strip<V::Element>, is_last: bool) {
+    let Factors { a_strides: [a_row, a_step], last_lanes, .. } = strip.factors;
     // SAFETY: no tile goes past the last row.
     unsafe {
-        for index in 0..strip.rows / TILE_ROWS {
-            tile::<V, TILE_ROWS, VECTORS>(strip, index);
-        }
-        for row in strip.rows / TILE_ROWS * TILE_ROWS..strip.rows {
-            tile::<V, 1, VECTORS>(strip, row);
+        let whole = if a_row == 1 && last_lanes == V::WIDTH && !is_last {
+            // A tile is so short that the usual case gains from code with no other.
+            let factors = Factors { a_strides: [1, a_step], last_lanes: V::WIDTH, ..strip.factors };
+            whole_tiles::<V, VECTORS>(Strip { factors, ..strip }, false)
+        } else {
+            whole_tiles::<V, VECTORS>(strip, is_last)
+        };
+        for row in whole..strip.rows {
+            tile::<V, 1, VECTORS>(strip, row, is_last);
         }
     }
 }
 
+/// Returns how many rows they cover.
+///
+/// # Safety
+///
+/// As for [`sweep`].
+#[inline(always)]
+unsafe fn whole_tiles<V: Lanes, const VECTORS: usize>(strip: Strip<V::Element>, is_last: bool) -> usize {
+    for index in 0..strip.rows / TILE_ROWS {
+        // SAFETY: as the caller promises.
+        unsafe { tile::<V, TILE_ROWS, VECTORS>(strip, index, is_last) };
+    }
+    strip.rows / TILE_ROWS * TILE_ROWS
+}
+
+/// Only the last term's tiles go to the output.
+///
 /// # Safety
 ///
 /// The processor must have `V`'s instruction set. The strip must be `VECTORS` wide, and its pointers must be valid for `index + 1` tiles.
@@ -128,20 +142,25 @@ unsafe fn sweep<V: Lanes, const VECTORS: usize>(strip: Strip<V::Element>) {
 unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
     Strip { factors, place, earliest, joins, .. }: Strip<V::Element>,
     index: usize,
+    is_last: bool,
 ) {
-    let (row, [a_row, a_step]) = (index * ROWS, factors.a_strides);
+    let (row, [a_row, a_step], width) = (index * ROWS, factors.a_strides, VECTORS * V::WIDTH);
     // SAFETY: as the caller promises.
     unsafe {
-        let (a, place) = (factors.a.add(row * a_row), place.below(row));
+        let a = factors.a.add(row * a_row);
         // A tile fetches only some of the steps, and the next one takes the others.
         let next = a.wrapping_add(ROWS_AHEAD * a_row + index % STEPS_A_TURN * a_step).cast();
         let ahead = &mut Ahead { next, stride: STEPS_A_TURN * a_step * size_of::<V::Element>() };
         let mut tile = Tile::<V, ROWS, VECTORS>::zero();
         tile.multiply_add(Factors { a, ..factors }, ahead, 1);
+        let waiting = |later: usize| Place {
+            first: earliest.add(later * PATCH_ROWS * PATCH_COLUMNS + row * width),
+            stride: width,
+            last_lanes: V::WIDTH,
+        };
         for later in (0..joins).rev() {
-            let first = earliest.add((later * PATCH_ROWS + row) * PATCH_COLUMNS);
-            tile.add_stored(Place { first, stride: PATCH_COLUMNS, ..place });
+            tile.add_stored(waiting(later));
         }
-        tile.store(place);
+        if is_last { tile.store(place.below(row)) } else { tile.put_aside(waiting(0)) }
     }
 }

@@ -118,12 +118,19 @@ impl<V: Lanes, const ROWS: usize, const VECTORS: usize> Tile<V, ROWS, VECTORS> {
         }
     }
 
+    /// For sums that will be added to others, and then stored again.
+    #[inline(always)]
+    pub unsafe fn put_aside(&self, place: Place<V::Element>) {
+        // SAFETY: as the caller promises.
+        unsafe { at_each!(place, |row, vector, at, lanes| self.0[row][vector].store_bits(at, lanes)) }
+    }
+
     /// Makes NaNs canonical too. Whatever is added to a NaN gives a NaN, so one test finds whether there may be any.
     #[inline(always)]
     pub unsafe fn store(&self, place: Place<V::Element>) {
         // SAFETY: as the caller promises.
         unsafe {
-            at_each!(place, |row, vector, at, lanes| self.0[row][vector].store_bits(at, lanes));
+            self.put_aside(place);
             let mut totals = self.0[0];
             for row in 1..ROWS {
                 for vector in 0..VECTORS {
@@ -149,27 +156,30 @@ impl<V: Lanes, const ROWS: usize, const VECTORS: usize> Tile<V, ROWS, VECTORS> {
         prefetches: usize,
     ) {
         let Factors { a, a_strides: [a_row, a_step], mut b, b_stride, depth, last_lanes } = factors;
-        let unrolled = if last_lanes == V::WIDTH { depth / STEPS_A_TURN * STEPS_A_TURN } else { 0 };
+        // With the larger tiles of AVX-512, the compiler would spill.
+        let turns_at_once = if V::PLENTIFUL { 1 } else { 2 };
+        let at_once = turns_at_once * STEPS_A_TURN;
+        let unrolled = if last_lanes == V::WIDTH { depth / at_once * at_once } else { 0 };
         let mut step = 0;
         macro_rules! run_unrolled {
             (|$row:ident, $step:ident| $element:expr) => {
                 while step != unrolled {
-                    for _ in 0..prefetches {
+                    for _ in 0..prefetches * turns_at_once {
                         prefetch_near(ahead.next);
                         ahead.next = ahead.next.wrapping_add(ahead.stride);
                     }
-                    for next in 0..STEPS_A_TURN {
+                    for next in 0..at_once {
                         let $step = step + next;
                         self.take_step(|$row| $element, b, V::WIDTH);
                         b = b.wrapping_add(b_stride);
                     }
-                    step += STEPS_A_TURN;
+                    step += at_once;
                 }
             };
         }
         // SAFETY: every access is to a row, step and lane inside the extent that the caller vouches for.
         unsafe {
-            if a_step == 1 {
+            if a_step == 1 && a_row != 1 {
                 // Hidden from the compiler, which would otherwise work each row out from the one before, in every step.
                 let rows: [_; ROWS] = black_box(std::array::from_fn(|row| a.add(row * a_row)));
                 run_unrolled!(|row, step| *rows[row].add(step));
