@@ -35,7 +35,7 @@ The golden files of messages were written between those two, and the second chan
 Three tests were wrong, and no limit of theirs has changed:
 
 - The test of a golden store in S3 waited for `stepwise store clean` to be advised, which only 0.2's files need. It still does for those, and a later release's store must have nothing to clean.
-- The three pretend machines of the guide to plain machines shared one upload port, so two agents never started. Their error, "Address already in use", does not name the port.
+- The three pretend machines of the guide to plain machines shared one upload port, so two agents never started. Their error was only "Address already in use", and now names the port and its flag.
 - The Slurm test's batch job could not import the tests' own modules.
 
 ## Files as people save them

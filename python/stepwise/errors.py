@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Sequence
 from concurrent.futures import CancelledError
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Self
 
 
 class Error(Exception):
@@ -13,12 +13,24 @@ class Error(Exception):
 
 
 class _OperationError(Error):
-    """Something wrong with one operation. `origin` is the user's line that made it, as `file:line`."""
+    """Something wrong with one operation. `origin` is the user's line that made it, as `file:line`.
 
-    def __init__(self, message: str, operation: str | None = None, origin: str | None = None) -> None:
+    `reason` says what is wrong, and leaves out the operation and the origin that the message begins with.
+    """
+
+    def __init__(
+        self, message: str, operation: str | None = None, origin: str | None = None, reason: str | None = None
+    ) -> None:
         super().__init__(message)
         self.operation = operation
         self.origin = origin
+        self.reason = message if reason is None else reason
+
+    @classmethod
+    def of(cls, operation: str, reason: str, origin: str | None = None) -> Self:
+        """Makes one from its parts, worded as the engine's own are."""
+        where = operation if origin is None else f"{operation} at {origin}"
+        return cls(f"{where}: {reason}", operation, origin, reason)
 
 
 class GraphError(_OperationError):

@@ -47,7 +47,7 @@ def embedding_bag(
     group then gets a machine, which sends one vector for each bag instead of the rows.
     """
     if mode not in ("sum", "mean"):
-        raise sw.GraphError(f"embedding_bag: the mode is 'sum' or 'mean', not {mode!r}", "embedding_bag")
+        raise sw.GraphError.of("embedding_bag", f"the mode is 'sum' or 'mean', not {mode!r}")
     if parts == 1:
         sums = _sum_bags(table[ids], table.ndim - 1, lengths, weights)
     else:
@@ -62,7 +62,7 @@ def embedding_bag(
 def _check_bags(id_axes: int, lengths: Any) -> None:
     if id_axes < 1 or (lengths is not None and id_axes > 1):
         wanted = "at least one axis" if lengths is None else "just one axis if there are lengths"
-        raise sw.GraphError(f"embedding_bag: the ids need {wanted}, and have {id_axes}", "embedding_bag")
+        raise sw.GraphError.of("embedding_bag", f"the ids need {wanted}, and have {id_axes}")
 
 
 def _beside_rows(numbers: sw.Tensor, row_axes: int) -> sw.Tensor:
@@ -144,7 +144,7 @@ def dropout(x: sw.Tensor, rate: float, *, seed: int, counter: Any) -> sw.Tensor:
     So does each round of a loop, unless `counter` is a list that holds the round's index too.
     """
     if not 0 <= rate < 1:
-        raise sw.GraphError(f"dropout: the rate must be at least 0 and under 1, not {rate!r}", "dropout")
+        raise sw.GraphError.of("dropout", f"the rate must be at least 0 and under 1, not {rate!r}")
     if rate == 0:
         return x
     return sw.where(sw.random.bernoulli(sw.shape(x), rate, seed=seed, counter=counter), 0, x / (1 - rate))
@@ -333,7 +333,7 @@ class MultiHeadAttention(Layer):
 
     def __init__(self, graph: sw.Graph, name: str, width: int, heads: int, *, dtype: Any = "float32") -> None:
         if heads < 1 or width % heads:
-            raise sw.GraphError(f"{name}: a width of {width} does not divide into {heads} heads", name)
+            raise sw.GraphError.of(name, f"a width of {width} does not divide into {heads} heads")
         super().__init__(graph, name)
         self.width, self.heads = width, heads
         self.query, self.key, self.value, self.output = (

@@ -52,5 +52,5 @@ def inverse_sqrt(step: sw.Tensor, peak: float, warmup_steps: int) -> sw.Tensor:
 def piecewise(step: sw.Tensor, boundaries: Sequence[int], rates: Sequence[float]) -> sw.Tensor:
     """`rates[0]` at first, and the next from each of the ascending `boundaries` on."""
     if len(rates) != len(boundaries) + 1:
-        raise sw.GraphError("piecewise: it needs one more rate than boundaries", "piecewise")
+        raise sw.GraphError.of("piecewise", "it needs one more rate than boundaries")
     return sw.asarray([float(rate) for rate in rates])[(step >= list(boundaries)).sum()]

@@ -159,6 +159,7 @@ def test_bad_input_harms_nothing(cluster, build, error_type, operation):
 
         error = caught.value
         assert operation in error.operation and error.operation in str(error)
+        assert str(error).endswith(f"{error.origin}: {error.reason}")
         assert error.origin.endswith(f"{Path(__file__).name}:{line_at_fault(build)}") and error.origin in str(
             error
         )

@@ -127,7 +127,7 @@ def test_mistakes_while_building(t, mistake, message):
     with pytest.raises(sw.GraphError, match=message) as caught:
         mistake(t)
     assert caught.value.origin == _line_of(mistake)
-    assert caught.value.origin in str(caught.value)
+    assert str(caught.value) == f"{caught.value.operation} at {caught.value.origin}: {caught.value.reason}"
 
 
 @pytest.mark.parametrize(("mistake", "message"), WHILE_COMPILING)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 import subprocess
 
 import pytest
@@ -73,3 +74,12 @@ def test_an_agent_is_configured_by_the_file(tmp_path):
             finally:
                 agent.kill()
     assert (len(machine["tasks"]), machine["spare"]) == (3, False)
+
+
+@pytest.mark.parametrize(("flag", "host"), [("--upload-port", ""), ("--listen", "127.0.0.1:")])
+def test_an_agent_names_a_port_that_is_taken_and_its_flag(flag, host):
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        port = taken.getsockname()[1]
+        ended = stepwise("agent", f"--join=127.0.0.1:{port}", "--compute-tasks=1", f"{flag}={host}{port}")
+    assert ended.returncode != 0
+    assert f"cannot listen at 127.0.0.1:{port}, which {flag} chooses: Address already in use" in ended.stderr

@@ -89,7 +89,10 @@ impl AgentProcess {
         let memory_bytes = own_memory(&tasks);
         let mut children = Children::new(tasks.clone(), read_roots, forks, poll.registry())?;
         let first_mesh_token = children.end_token();
-        let mesh = Mesh::bind(listen, security.clone(), poll.registry(), first_mesh_token)?;
+        let mesh =
+            Mesh::bind(listen, security.clone(), poll.registry(), first_mesh_token).map_err(|error| {
+                WorkerError::Listen { address: listen, flag: "--listen", reason: error.into() }
+            })?;
         let address = advertised(advertise, mesh.address()?)?;
         let waker = children.signals().waker()?;
         let side_links = SideLinks::new(security.clone(), waker.clone());

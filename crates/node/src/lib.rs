@@ -103,6 +103,16 @@ pub enum WorkerError {
     /// The listener or the credentials are not as they should be.
     #[error(transparent)]
     Transport(#[from] stepwise_transport::Error),
+    /// One of its ports cannot be had.
+    #[error("cannot listen at {address}, which {flag} chooses: {reason}")]
+    Listen {
+        /// Where it tried.
+        address: SocketAddr,
+        /// The flag that sets the port.
+        flag: &'static str,
+        /// What the system said.
+        reason: stepwise_transport::Error,
+    },
     /// A root for data makes no sense.
     #[error(transparent)]
     Data(#[from] stepwise_data::DataError),

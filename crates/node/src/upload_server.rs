@@ -91,7 +91,9 @@ impl UploadServer {
         let reports = watch::Sender::new(None);
         let depot = DepotServer { depot, reports: reports.subscribe() };
         runtime.spawn(depot.clone().keep_ticking());
-        let mut listener = runtime.block_on(Listener::bind(&address.to_string(), security, true))?;
+        let mut listener = runtime
+            .block_on(Listener::bind(&address.to_string(), security, true))
+            .map_err(|reason| WorkerError::Listen { address, flag: "--upload-port", reason })?;
         let (port, (grants, watched)) = (listener.local_addr().port(), watch::channel(Grants::new()));
         let accept = async move {
             let mut shares = BTreeMap::new();

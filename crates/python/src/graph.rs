@@ -21,7 +21,8 @@ mod exceptions {
 
 /// The error as `stepwise.GraphError`.
 pub(crate) fn graph_error(error: GraphError) -> PyErr {
-    exceptions::GraphError::new_err((error.to_string(), error.operation, error.origin.to_string()))
+    let text = error.to_string();
+    exceptions::GraphError::new_err((text, error.operation, error.origin.to_string(), error.message))
 }
 
 /// A node and one of its outputs.

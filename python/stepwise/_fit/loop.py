@@ -529,7 +529,7 @@ class Loop:
             except KeyConflict:
                 continue
             except StepFailed as error:
-                if _FREE not in str(error):
+                if error.reason != _FREE:
                     raise
                 raise KeyConflict(
                     f"another run of the workspace has committed '{key}', so this loop cannot tell that "

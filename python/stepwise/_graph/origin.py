@@ -29,6 +29,5 @@ def user_line() -> str:
 
 
 def graph_error(operation: str, message: str) -> GraphError:
-    """The error for a mistake on the user's current line, worded as the native ones are."""
-    origin = user_line()
-    return GraphError(f"{operation} at {origin}: {message}", operation, origin)
+    """The error for a mistake on the user's current line."""
+    return GraphError.of(operation, message, user_line())

@@ -59,8 +59,7 @@ class Feed:
         return array
 
     def _failure(self, message: str) -> StepFailed:
-        operation = f"input '{self.name}'"
-        return StepFailed(f"{operation} at {self.origin}: {message}", operation, self.origin)
+        return StepFailed.of(f"input '{self.name}'", message, self.origin)
 
 
 @dataclass(frozen=True, eq=False)

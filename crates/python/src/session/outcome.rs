@@ -45,7 +45,7 @@ pub(crate) fn exception(py: Python<'_>, mut error: Error) -> PyErr {
     let mut build = || {
         let (errors, text) = (py.import("stepwise.errors")?, error.to_string());
         let blame = |class, error: &GraphError| {
-            errors.call_method1(class, (&text, &error.operation, error.origin.to_string()))
+            errors.call_method1(class, (&text, &error.operation, error.origin.to_string(), &error.message))
         };
         match &mut error {
             Error::Graph(error) => blame("GraphError", error),

@@ -179,7 +179,5 @@ class _Lost:
     """Stands for the result of a node that could not be translated, or that depends on one."""
 
 
-def _reason(error: Exception) -> str:
-    if isinstance(error, Unsupported):
-        return str(error)
-    return f"cannot be translated ({str(error).partition(': ')[2]})"
+def _reason(error: Unsupported | sw.GraphError) -> str:
+    return str(error) if isinstance(error, Unsupported) else f"cannot be translated ({error.reason})"

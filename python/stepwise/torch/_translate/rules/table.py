@@ -40,7 +40,7 @@ class Context:
         if isinstance(condition, Tensor):
             self._conditions.setdefault(message, []).append(condition)
         elif not condition:
-            raise sw.GraphError(f"PyTorch module: {message}", "PyTorch module")
+            raise sw.GraphError.of("PyTorch module", message)
 
     def take_checks(self) -> list[Tensor]:
         """One check for each message that has been required."""
