@@ -19,6 +19,7 @@ from stepwise._fit.drains import Drains
 from stepwise._fit.final_save import FinalSave
 from stepwise._fit.keys import is_own
 from stepwise._fit.loop import Loop
+from stepwise._fit.progress import Progress
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Period, Saver
 from stepwise._fit.skips import Skips
@@ -136,15 +137,15 @@ def fit(
             patience=patience,
             skips=Skips(step, skip_nonfinite),
             drains=Drains(step, prefix),
-            end=end,
+            progress=Progress(end),
             deadline=math.inf if seconds is None else time.monotonic() + seconds,
         )
         report = loop.run()
-        if loop.done <= end:
+        if loop.progress.done <= end:
             session._notes.loops.add(prefix)
         names.unnamed_finished += name is None
         # It has come to the end of its batches, and was not stopped by `steps`.
-        if dataset is not None and source.length is not None and source.length <= loop.done < end:
+        if dataset is not None and source.length is not None and source.length <= loop.progress.done < end:
             names.ended[this.name] = this
         return report
 

@@ -1,0 +1,277 @@
+"""Finds where a loop stands from the workspace's history: at the start, and after every rollback.
+
+It accepts only the losses that running the loop's batches again makes up for.
+"""
+
+from __future__ import annotations
+
+import math
+import warnings
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from stepwise._fit.batches import Batches, Epochs, nth_missing
+from stepwise._fit.display import Display
+from stepwise._fit.drains import Drains
+from stepwise._fit.keys import SKIPPED, index_in, is_own
+from stepwise._fit.others import Others
+from stepwise._fit.progress import Progress
+from stepwise._fit.report import FitReport
+from stepwise._fit.saves import Saver
+from stepwise._fit.skips import Skips
+from stepwise._fit.start import Displaced, Start
+from stepwise._fit.submitter import Acknowledged, Refused, Submitter
+from stepwise._graph.graph import Graph
+from stepwise._ops.elementwise import check
+from stepwise._session.claims import is_claim
+from stepwise._session.records import Commit
+from stepwise._session.step import CompiledStep
+from stepwise.errors import (
+    InvalidRequest,
+    KeyConflict,
+    Loss,
+    StepFailed,
+    StepsLost,
+)
+
+MOST_SETBACKS = 10
+"""How often in a row the program itself may take a loop back, with the loop getting no further in between."""
+_FREE = "the run has not used this key"
+
+
+@dataclass
+class Recovery:
+    """That of one call of `sw.fit`."""
+
+    step: CompiledStep
+    batches: Batches
+    saver: Saver
+    display: Display
+    skips: Skips
+    drains: Drains
+    prefix: str
+    report: FitReport
+    progress: Progress
+    submitter: Submitter
+    others: Others
+    start: Start | None = None
+    fatal: str | None = None
+    """Why a rollback has ended the loop, if one has."""
+    unsure: bool = True
+    """Whether the loop's progress has to be held against the history."""
+    unacknowledged: StepsLost | None = None
+    refusal: BaseException | None = None
+    """It is raised unless the history shows a new claim on a dataset."""
+
+    def doubt(self, refusal: BaseException | None = None) -> None:
+        """Has the next `recover` read the history, which must explain the refusal if there is one."""
+        self.unsure, self.refusal = True, refusal
+
+    def rewind(self, error: StepsLost) -> bool:
+        """Takes in losses, for the next `recover` to accept or refuse. False if it knew of them all."""
+        news = self.submitter.unknown(error.losses)
+        for loss in news:
+            self._note(loss)
+        self.unsure, self.unacknowledged = True, error
+        self.progress.setbacks += isinstance(error, Acknowledged)
+        if (times := self.progress.setbacks) > MOST_SETBACKS:
+            message = f"the program has taken the loop back {times} times from batch {self.progress.furthest}"
+            raise StepsLost(message, self.report.losses)
+        return bool(news)
+
+    def _note(self, loss: Loss) -> None:
+        lost = set(self._indices(loss.keys_to_redo))
+        self.drains.note(loss.keys_to_redo)
+        self.report.losses.append(loss)
+        self.report.lost_steps += len(lost)
+        self.progress.undo(lost)
+        count = len(lost) if loss.exact else "the later"
+        self.display.say(
+            f"Rolled back to step {loss.restored_step}, so {count} batches run again: {loss.reason}"
+        )
+
+    def _warn_of_others(self, loss: Loss) -> None:
+        """The loop needs none of these steps, but the program may."""
+        if others := sum(not is_own(key, self.prefix) and not is_claim(key) for key in loss.keys):
+            message = f"a rollback also undid {others} steps that are not this loop's"
+            if not loss.exact:
+                message += ", and perhaps later ones that the masters have no record of"
+            message += "; see session.losses()"
+            warnings.warn(message, RuntimeWarning, stacklevel=1)
+        elif not loss.exact and not self.progress.furthest:
+            message = "a rollback also undid any unsaved steps from before this call; see session.losses()"
+            warnings.warn(message, RuntimeWarning, stacklevel=1)
+
+    def recover(self) -> None:
+        """Sets the loop's progress by the history, if it is in doubt, or says why the loop must end."""
+        if not self.unsure:
+            return
+        self.others.announce()
+        history = self.step.session.history()
+        start = self.start = self.start or Start(self.step, self.prefix, history, self._limit())
+        refusal, self.refusal = self.refusal, None
+        if refusal is not None and not start.is_overtaken(history):
+            raise refusal
+        if self.unacknowledged is not None:
+            self.fatal = self._why_beyond_repair(start, history, self.unacknowledged.losses)
+            if self.fatal is not None:
+                return
+            start.accept(self.unacknowledged)
+            losses, self.unacknowledged = self.unacknowledged.losses, None
+            for loss in losses:
+                self._warn_of_others(loss)
+        self.others.go_on_from(history)
+        self.submitter.last_step = next(
+            (step for step, key in reversed(history) if is_own(key, self.prefix)), 0
+        )
+        if self.progress.reached is None and (waived := start.find_waived(history)):
+            name, loss = waived
+            self.report.losses += self.submitter.unknown([loss])
+            self.fatal = (
+                f"a rollback to step {loss.restored_step} undid an evaluation from before this loop, and so "
+                f"took {name!r} back: {loss.reason}. Call session.acknowledge(error), or set it again"
+            )
+            return
+        if self.progress.reached is None or not all(loss.exact for loss in self.report.losses):
+            self._check_is_same_run(history)
+        if self.progress.reached is None:
+            self.drains.note(key for _, key in history)
+            if not self._standing(history):
+                self.drains.refuse_leftovers()
+            start.check_writes(history)
+            start.secure(history, self.saver)
+        if self.step._datasets():
+            self._position_datasets(start, history)
+            start.check_files(history)
+        standing = self.batches.count_done(self._committed)
+        if self.progress.reached is None:
+            self._check_is_same_work(standing)
+            self.report.resumed_from = self.progress.reached = self.progress.done = standing
+        elif standing < self.progress.done:
+            # A loss that is not exact does not list them all.
+            self.report.lost_steps += self.progress.done - standing
+            self.progress.done = standing
+        # Nor does it list a skip's mark. Submitting that batch again finds the skip, and marks it.
+        self.progress.done -= self.skips.take_lost_mark(self.progress.done - 1)
+        self.saver.rewind(self.progress.done)
+        self.display.restart(self.progress.done, self._limit())
+        self.unsure = False
+
+    def _why_beyond_repair(self, start: Start, history: list[Commit], losses: list[Loss]) -> str | None:
+        """None if running this call's batches again makes up for these losses, so that it may accept them."""
+        last, notes = losses[-1], self.step.session._notes
+        rollback, verb = (
+            f"a rollback to step {last.restored_step}",
+            "undid" if last.exact else "may have undone",
+        )
+        if start.is_lost(history, losses, is_under_way=self.progress.furthest > 0):
+            return (
+                f"{rollback} {verb} steps from before this loop, which it cannot run again: {last.reason}. "
+                "Call session.acknowledge(error), and repeat them"
+            )
+        if names := [name for loss in losses for name in loss.undone_drops]:
+            return (
+                f"{rollback} undid the drop of {names[0]!r}, so an older variable may have that name again: "
+                f"{last.reason}. Call session.acknowledge(error), and drop it again"
+            )
+        had_ended = self.progress.reached is None and self._standing(history) >= self._limit()
+        if undone := self.others.find_undone(history, losses, had_ended):
+            notes.refused[self.prefix] = last.generation
+            return (
+                f"{rollback} {undone}. It is not this loop's, so the loop cannot run it again: "
+                f"{last.reason}. Call session.acknowledge(error), and see that such steps are repeated"
+            )
+        self.progress.may_owe = start.earlier_end(losses)
+        owed = max(self.progress.owed, self.progress.may_owe)
+        if owed > max(
+            self.progress.end if isinstance(self.batches, Epochs) else self._limit(), self._standing(history)
+        ):
+            return (
+                f"{rollback} {verb} batches up to {owed - 1}, which are past the end of this call: "
+                f"{last.reason}. Ask for at least {owed} batches, or call session.acknowledge(error)"
+            )
+        return None
+
+    def _goes_on_from(self, history: list[Commit]) -> int:
+        """The next batch for which the program will be called, if this history stands."""
+        standing = self._standing(history)
+        return standing if self.progress.reached is None else min(self.progress.done, standing)
+
+    def _standing(self, history: list[Commit]) -> int:
+        return nth_missing(self._indices(key for _, key in history), 0)
+
+    def _limit(self) -> float:
+        return min(self.progress.end, math.inf if self.batches.length is None else self.batches.length)
+
+    def _position_datasets(self, start: Start, history: list[Commit]) -> None:
+        try:
+            start.position_datasets(history)
+        except Displaced:
+            raise
+        except (InvalidRequest, KeyConflict) as error:
+            raise Refused from error
+
+    def _check_is_same_run(self, history: list[Commit]) -> None:
+        """Refuses to go by another run's steps. The history does not say whose its keys are."""
+        keys = {index: key for _, key in history if (index := index_in(key, self.prefix)) is not None}
+        if not keys or not self.step.session._shares_run:
+            return
+        last = self._goes_on_from(history) - 1
+        # These decide where the loop goes on. Once it has begun, it goes no further than it has come.
+        indices = {last, max(keys)} if self.progress.reached is None else {last}
+        # This step cannot commit, so it only asks whether the run has taken a key.
+        probe = self.step.session.compile(updates=check(Graph().constant(False), _FREE))._prepare({})
+        for key in (keys[index] for index in sorted(indices & keys.keys())):
+            try:
+                self.submitter.submit_under(key, probe).result()
+            except KeyConflict:
+                continue
+            except StepFailed as error:
+                if error.reason != _FREE:
+                    raise
+                raise KeyConflict(
+                    f"another run of the workspace has committed '{key}', so this loop cannot tell that "
+                    "run's steps from its own: give this loop, or its run, another name",
+                    key,
+                ) from None
+
+    def _check_is_same_work(self, standing: int) -> None:
+        """Submits the last batch from before resuming again. Other work under its key is refused."""
+        if standing <= self.batches.first:
+            return
+        work = self.submitter.work(standing - 1)
+        if work is None:
+            raise KeyConflict(
+                f"{standing} batches have committed under '{self.prefix}', and these are fewer, so they are "
+                "not the same: give this loop a name of its own",
+                f"{self.prefix}{standing - 1}",
+            )
+        try:
+            self.submitter.settle(standing - 1, self.submitter.submit(work, standing - 1))
+        except KeyConflict as error:
+            advice = (
+                "it has finished, and under a new name it would train on the same batches again"
+                if standing >= self._limit()
+                else f"under a new name, leave out the {len(set(self._committed()))} batches that have run, "
+                "or they are trained on twice. So feed only the rest, lower `steps`, and restart no dataset"
+            )
+            error.args = (
+                f"{error}, so this is not the loop that has run {standing} batches. If it is other work, "
+                f"give this loop a new name. If only its graph has changed, as another release may: {advice}",
+            )
+            raise
+
+    def _committed(self) -> list[int]:
+        """The indices in the history, whether trained on or skipped. Takes note of the skipped ones."""
+        history = self.step.session.history()
+        if self.start is not None and self.start.is_overtaken(history):
+            # The position that has just been read may not be this loop's.
+            raise Refused
+        keys = [key for _, key in history]
+        marked = self._indices(key for key in keys if key.endswith(SKIPPED))
+        plain = self._indices(key for key in keys if not key.endswith(SKIPPED))
+        self.skips.reconcile(marked, plain)
+        return marked + plain
+
+    def _indices(self, keys: Iterable[str]) -> list[int]:
+        return [index for key in keys if (index := index_in(key, self.prefix)) is not None]
