@@ -15,7 +15,7 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 # running alone at the end.
 SLOWEST = (
     *("test_stores", "test_benchmarks", "test_stores_and_links", "test_survivable", "test_saves"),
-    *("test_floods", "test_backups", "test_calls_without_a_store", "test_guides", "test_fit_recovery"),
+    *("test_floods", "test_backups", "test_calls_without_a_store", "test_guides", "test_fit_lookalikes"),
     *("test_nights", "test_mixed", "test_turnover", "test_isolation", "test_replacing_masters"),
     *("test_writes", "test_random_graphs", "test_failures", "test_chaos", "test_launcher"),
     *("test_tickets", "test_runbook", "test_cut_links", "test_large_checkpoints", "test_warm_starts"),

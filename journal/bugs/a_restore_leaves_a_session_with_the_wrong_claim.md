@@ -8,6 +8,6 @@ claim that came back for a new one.
 
 **Fix.** A session that accepts a loss goes by the last claim that stands, unless that is newer than all it has gone by. After its own restore it does so in any case.
 
-**Test.** `test_claims_that_a_restore_brings_back_do_not_stop_a_runs_only_session` and the one after it, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_claims_that_a_restore_brings_back_do_not_stop_a_runs_only_session` and the one after it, in `tests/client/fit_recovery/test_fit_twins.py`.
 
 **Cost.** In a named run that has used `sw.fit` on a dataset or restarted one, `acknowledge` and `restore` also read the history.

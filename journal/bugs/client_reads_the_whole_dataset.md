@@ -6,7 +6,7 @@ That takes as long as copying the dataset, and from S3 it is billed as a downloa
 **Cause.** It came with [the fix for new files that look like unfinished ones](new_files_that_differ_outside_the_sample_are_begun_in_the_middle.md), which tells them from copies by a hash of all their bytes.
 
 **What was tried first.** The reading cannot be kept for the rare night on which footers agree. The hash that is needed then is the earlier files', and those may be gone or overwritten.
-Nor can a loop hash its files only if it is left unfinished, since a crash gives no notice. We tried two ways of doing without that hash, against `tests/client/test_fit_recovery.py`:
+Nor can a loop hash its files only if it is left unfinished, since a crash gives no notice. We tried two ways of doing without that hash, against `tests/client/fit_recovery`:
 
 - Going by footers and the sample. New files were begun in the middle again, in all 16 cases of `test_new_files_begin_at_their_first_batch_wherever_they_differ`.
 - Also taking files for new if their folder or times have changed. Copies were then begun again, so that rows were trained on twice. With `compare_times=False`, files that were replaced in place were still begun in the middle.
@@ -16,4 +16,4 @@ The fix stays, because rows that are skipped in silence are worse than a slow st
 
 **Fix.** The client now knows a large file by its footer and its time or ETag, and refuses where those cannot tell a copy from a new file. See [files from night to night](../files-from-night-to-night.md).
 
-**Test.** `test_the_client_reads_little_of_a_dataset`, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_the_client_reads_little_of_a_dataset`, in `tests/client/fit_recovery/test_fit_lookalikes.py`.

@@ -11,7 +11,7 @@ history accepts an inexact loss only if that record is its own, and that step st
 
 A step that another program ran after a loop had crashed is still taken for one of that loop's callbacks'.
 
-**Test.** `test_the_loss_of_the_log_does_not_hide_that_of_an_earlier_programs_write` and the two after it, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_the_loss_of_the_log_does_not_hide_that_of_an_earlier_programs_write` and the two after it, in `tests/client/fit_recovery/test_fit_rollbacks.py`.
 
 **Cost.** Two requests and a field of the manifest. If the log is lost between two programs of a run, the second's new loop raises until the loss is acknowledged, even if all had been saved,
 since nothing can show that. So does a loop that is lost with the log in its first second, if it began with unsaved steps in the workspace.

@@ -9,6 +9,6 @@ later run.
 `INDEX/skipped`. A session that gets `KeyConflict` asks again with the other of the two works, and so learns which was done. Indices are
 counted once, and skips that release 0.2 made are still understood. If a program dies between the two steps, the next one writes the mark.
 
-**Test.** `test_a_paused_program_accepts_the_skip_that_its_successor_made`, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_a_paused_program_accepts_the_skip_that_its_successor_made`, in `tests/client/fit_recovery/test_fit_skipped_rows.py`.
 
 **Cost.** Skipping a dataset's batch takes two steps of the history.

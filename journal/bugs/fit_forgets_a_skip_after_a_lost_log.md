@@ -7,6 +7,6 @@ Any other loss does not, and the loop went on from the next batch. The rows were
 
 **Fix.** If the last batch that stands was a skip and now lacks its mark, the loop goes back to it, and so marks it again.
 
-**Test.** `test_it_reports_a_skip_whose_mark_was_lost_with_the_log`, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_it_reports_a_skip_whose_mark_was_lost_with_the_log`, in `tests/client/fit_recovery/test_fit_skipped_rows.py`.
 
 **Cost.** None.

@@ -11,4 +11,4 @@ that restores every time would now make the loop go round for ever, so the loop 
 them. A loss of another workspace is raised, and not acknowledged.
 
 **Test.** `test_it_replays_a_rollback_that_its_callback_has_accepted` and `test_a_callback_that_always_restores_ends_the_loop`, in
-`tests/client/test_fit_recovery.py`.
+`tests/client/fit_recovery/test_fit_rollbacks.py`.

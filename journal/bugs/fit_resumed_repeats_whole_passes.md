@@ -10,7 +10,7 @@ own place. Passes under one `name` get keys of their own, `NAME#2` and so on. A 
 that is run by hand has made-up keys, and needs its restart to take effect every time. A loop in a callback is not put back, since a new
 program does not repeat the old callbacks.
 
-**Test.** `test_a_program_of_several_passes_makes_each_once_however_often_it_crashes`, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_a_program_of_several_passes_makes_each_once_however_often_it_crashes`, in `tests/client/fit_recovery/test_fit_reruns.py`.
 
 **Cost.** A restart makes two more small reads. Restarts that release 0.2 made hold no position, so a program that crashed under it is not
 helped.

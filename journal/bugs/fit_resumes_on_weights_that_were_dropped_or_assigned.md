@@ -10,4 +10,4 @@ still stood.
 the loop reads, so a program may still reset a metric before each loop. Changes that were undone do not count.
 
 **Test.** `test_it_does_not_carry_on_from_weights_that_were_set_back_in_another_way` and
-`test_it_carries_on_after_a_change_that_leaves_its_training_in_place`, in `tests/client/test_fit_recovery.py`.
+`test_it_carries_on_after_a_change_that_leaves_its_training_in_place`, in `tests/client/fit_recovery/test_fit_reruns.py`.

@@ -9,4 +9,4 @@ carried on in the middle. The batches before the crash were missing from the mod
 does so once, so that a write which is meant can go ahead. Giving writes repeatable keys was rejected, since a run that resets a counter
 every night would then skip that in silence.
 
-**Test.** `test_it_does_not_carry_on_from_weights_that_the_program_has_written_again`, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_it_does_not_carry_on_from_weights_that_the_program_has_written_again`, in `tests/client/fit_recovery/test_fit_reruns.py`.

@@ -9,6 +9,6 @@ answered the same every time.
 such a step one at a time. If steps behind a failed one have committed for any other reason, it runs the failed one by itself, which either
 commits or is skipped.
 
-**Test.** `test_a_bad_feed_is_skipped_with_its_own_rows`, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_a_bad_feed_is_skipped_with_its_own_rows`, in `tests/client/fit_recovery/test_fit_skipped_rows.py`.
 
 **Cost.** With `skip_nonfinite=True`, a step that both reads a dataset and is fed has only one in flight.

@@ -10,6 +10,6 @@ undone. The loop saves them before it begins, unless `save_every` is None. If a 
 session's steps of the run that come before the loop's, `fit` raises `StepsLost` and leaves it unacknowledged.
 
 **Test.** `test_it_raises_the_loss_of_a_step_from_before_it` and `test_the_loss_of_the_log_does_not_hide_that_of_a_write_before_it`, in
-`tests/client/test_fit_recovery.py`.
+`tests/client/fit_recovery/test_fit_rollbacks.py`.
 
 **Cost.** A loop that follows unsaved steps waits for one save before its first batch.

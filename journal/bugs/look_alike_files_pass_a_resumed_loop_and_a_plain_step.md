@@ -9,7 +9,7 @@ success without training. Steps that were run without `fit` began such files in 
 `submit` then raise `StepFailed` until the dataset is restarted. The graph is unchanged, so runs of release 0.2 still resume.
 
 **Test.** `test_files_that_were_overwritten_with_the_same_footers_are_not_taken_for_done` and
-`test_a_plain_step_refuses_new_files_with_the_footers_of_unfinished_ones`, in `tests/client/test_fit_recovery.py`.
+`test_a_plain_step_refuses_new_files_with_the_footers_of_unfinished_ones`, in `tests/client/fit_recovery/test_fit_lookalikes.py`.
 
 **Cost.** Compiling a step that reads a dataset makes one small read, which waits for the session's earlier steps.
 

@@ -8,7 +8,7 @@
 **Fix.** When a step of `fit` fails on a column of a file, the loop replaces the hash in `NAME/order` by that file's mark, and saves unless `save_every` is None. The mark is a hash of the folder, the footers, the file's name, and the data of all the other files.
 Files that match it are read on, with a warning that names the file, and the next loop records their whole hash again. If any other file differs too, or the folder does, they are new.
 
-**Test.** In `tests/client/test_fit_recovery.py`, `test_a_loop_that_met_a_corrupt_page_reads_on_once_it_is_mended` and the three after it.
+**Test.** In `tests/client/fit_recovery/test_fit_lookalikes.py`, `test_a_loop_that_met_a_corrupt_page_reads_on_once_it_is_mended` and the three after it.
 
 **Cost.** Such a failure takes one more step and a save, and the next loop one more step. A new file with the failed one's place and footer is read on, with that warning. With `compare_data=False`, a mark holds no sample of the other files.
 

@@ -20,7 +20,7 @@ A second look found two faults in the hashing. At 70 KB/s its reads of 1 MiB pas
 The hashing then looked only after every 8 MiB whether it should stop, which on that link put off one file's error by two minutes. It now looks before each call, as `a_hash_that_is_stopped_reads_no_further` shows, and at each piece from S3, as `a_read_from_a_bucket_that_is_stopped_takes_no_further_piece` does.
 And a file that was being copied over itself got the hash of neither copy, which would have restarted the dataset. That is now a `GraphError`.
 
-**Test.** In `tests/client/test_fit_recovery.py`, `test_new_files_begin_at_their_first_batch_wherever_they_differ` and the three after it. In `crates/data`, `a_file_that_is_written_before_its_hash_is_whole_is_refused` and `no_call_that_hashes_a_file_would_pass_for_a_hang_on_a_thin_link`.
+**Test.** In `tests/client/fit_recovery/test_fit_lookalikes.py`, `test_new_files_begin_at_their_first_batch_wherever_they_differ` and the three after it. In `crates/data`, `a_file_that_is_written_before_its_hash_is_whole_is_refused` and `no_call_that_hashes_a_file_would_pass_for_a_hang_on_a_thin_link`.
 The first of those two fails if either of the hash's two looks at the file's time is taken out.
 
 **Cost.** Each call of `sw.data.parquet` reads the whole dataset on the client, at the speed of its disk or network, and holds up to 128 MiB meanwhile. Ctrl-C stops that. It breaks a promise of 0.2's, and so is [an open bug](client_reads_the_whole_dataset.md).

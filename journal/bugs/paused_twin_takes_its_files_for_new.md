@@ -9,4 +9,4 @@ In rarer cases a loop went on from a restart that had landed just before its own
 **Fix.** A loop first looks at the moves that were made under later claims than its session's. It raises if one took the position out of its files, or if the last left it anywhere but where the loop needs it.
 It goes on raising until the dataset is restarted or put back. After it has stopped a pending move with a claim of its own, it looks whether the move came first.
 
-**Test.** `test_a_paused_program_does_not_take_its_files_for_new_after_its_successor_has_read_older_ones`, `test_a_loop_notices_a_restart_that_lands_just_before_its_claim` and the tests after each, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_a_paused_program_does_not_take_its_files_for_new_after_its_successor_has_read_older_ones`, `test_a_loop_notices_a_restart_that_lands_just_before_its_claim` and the tests after each, in `tests/client/fit_recovery/test_fit_twins.py`.

@@ -11,7 +11,7 @@ before it moves it, and every step that takes rows names the next claim. So no s
 claims do too. A loop that is refused looks at the history: it goes on if the dataset has been put back where it needs it, and otherwise raises `InvalidRequest`.
 The graph is unchanged, so runs of release 0.2 still resume.
 
-**Test.** `test_a_paused_program_takes_no_rows_while_its_successor_repeats_a_restart` and the five after it, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_a_paused_program_takes_no_rows_while_its_successor_repeats_a_restart` and the five after it, in `tests/client/fit_recovery/test_fit_twins.py`.
 
 **Cost.** In a named run a restart is two steps of the history, and a session's first may read the history. A step's request has one more field. Of two programs that run at once, either
 may be the one that raises, so a paused one that wakes can stop its successor.

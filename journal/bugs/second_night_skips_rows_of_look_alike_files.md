@@ -11,7 +11,7 @@ check inside each step is as it was, because changing the graph would keep a run
 [the client compares the sample](look_alike_files_pass_a_resumed_loop_and_a_plain_step.md).
 
 **Test.** `test_new_files_with_the_footers_of_unfinished_ones_begin_at_their_first_batch` and
-`test_files_that_have_been_copied_are_read_on`, in `tests/client/test_fit_recovery.py`.
+`test_files_that_have_been_copied_are_read_on`, in `tests/client/fit_recovery/test_fit_lookalikes.py`.
 
 **Cost.** `sw.data.parquet` reads that sample. The second number in `NAME/order` has a new meaning, and the old one is still recognized.
 

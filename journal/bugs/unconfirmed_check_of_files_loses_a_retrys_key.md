@@ -8,4 +8,4 @@
 
 **Fix.** It gives its key to that error too.
 
-**Test.** `test_an_unconfirmed_check_of_such_files_leaves_a_retry_its_key`, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_an_unconfirmed_check_of_such_files_leaves_a_retry_its_key`, in `tests/client/fit_recovery/test_fit_lookalikes.py`.

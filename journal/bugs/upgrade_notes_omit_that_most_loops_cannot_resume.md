@@ -11,4 +11,4 @@ To build the old ones would bring those bugs back. To stop comparing would let o
 At first that error said only to give the loop a new name. A loop that was fed, had `steps` or followed a restart then trained on its first batches twice, and a finished one on all.
 It now says how many batches to leave out, or that the loop has finished.
 
-**Test.** `test_a_loop_whose_graph_has_changed_says_how_to_go_on` and the one after it, in `tests/client/test_fit_recovery.py`.
+**Test.** `test_a_loop_whose_graph_has_changed_says_how_to_go_on` and the one after it, in `tests/client/fit_recovery/test_fit_reruns.py`.

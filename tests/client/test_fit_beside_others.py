@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from fit_programs import Crash, crash
 from test_fit_callbacks import adding, lose_the_log, lose_the_shard, refused
-from test_fit_recovery import Crash, crash
 from waiting import eventually, in_a_thread
 
 import stepwise as sw

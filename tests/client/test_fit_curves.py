@@ -5,8 +5,8 @@ import subprocess
 import sys
 
 import pytest
+from fit_programs import Crash, crash, once
 from tensorboard.backend.event_processing import event_accumulator, plugin_event_accumulator
-from test_fit_recovery import Crash, crash, once
 
 import stepwise as sw
 from stepwise._fit.curves import PLACE_FILE, Curves
