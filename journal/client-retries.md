@@ -1,6 +1,6 @@
 # The client: finding the leader, and keeping retries in order
 
-Everything here is reasoning, checked by the scripted tests in `crates/client/tests/session.rs`, unless it gives a
+Everything here is reasoning, checked by the scripted tests in `crates/client/tests/session`, unless it gives a
 measurement.
 
 ## A silent leader

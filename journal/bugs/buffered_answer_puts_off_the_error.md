@@ -20,5 +20,5 @@ Credits from the client were designed too. They would keep the queue short, but 
 
 **Cost.** A link that delays every byte by 20 s now counts as out of reach, also for a lone call whose answer is arriving. No client can tell that from a leader that froze 20 s ago.
 
-**Test.** In `crates/client/tests/session.rs`, `a_call_fails_in_time_though_its_frozen_leaders_kernel_goes_on_sending` is unchanged, and `a_call_fails_in_time_from_its_leaders_freeze_however_long_the_networks_queue_has_grown` is new.
+**Test.** In `crates/client/tests/session/slow_links.rs`, `a_call_fails_in_time_though_its_frozen_leaders_kernel_goes_on_sending` is unchanged, and `a_call_fails_in_time_from_its_leaders_freeze_however_long_the_networks_queue_has_grown` is new.
 The scripted live leader of `a_lone_call_waits_for_as_long_as_its_answer_is_arriving` now sends those words, as a real one does.

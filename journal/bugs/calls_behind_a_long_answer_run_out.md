@@ -13,5 +13,5 @@ The kernel [has since been made to hold little](stopped_leaders_kernel_puts_off_
 
 **Fix.** Answers go in fragments of 32 KiB, which the answers to pings overtake, and [the leader answers unasked](buffered_answer_puts_off_the_error.md) while they wait. They are still encoded at once, so the bound on what waits for a client holds.
 
-**Test.** `two_calls_wait_for_as_long_as_their_answers_are_arriving`, in `crates/client/tests/session.rs`, whose scripted leader now does the same, and
+**Test.** `two_calls_wait_for_as_long_as_their_answers_are_arriving`, in `crates/client/tests/session/slow_links.rs`, whose scripted leader now does the same, and
 `pings_are_asked_in_the_place_of_a_client_that_is_behind_and_overtake_its_answers` in `crates/master/src/link.rs`.

@@ -10,6 +10,6 @@ it sent there. The step then begins a fresh 25 s.
 its uploads and warm starts, `read`, `export`, `restore`, `reshard`, `move`, `history`, a dataset's `restart`, and a `run` that must first compile. An upload is stalled while no piece becomes durable and an agent
 fails, or takes 2 s to accept a further connection. So a piece that is only slow is not charged.
 
-**Test.** `tests/cluster/test_bound_of_writes.py`, and `the_stalls_of_one_stage_of_a_call_count_against_the_next` in `crates/client/tests/session.rs`.
+**Test.** `tests/cluster/test_bound_of_writes.py`, and `the_stalls_of_one_stage_of_a_call_count_against_the_next` in `crates/client/tests/session/stalls.rs`.
 
 **Cost.** A long read, export or upload now fails if it is stalled for 20 s of any 40, as a long step does. Each of its chunks used to have an account of its own.

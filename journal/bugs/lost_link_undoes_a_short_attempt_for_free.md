@@ -11,7 +11,7 @@ At first that held even for a wait from before the last commit. A step that had 
 Such a wait is now left out, and so is one from before the failure of the step ahead, which did the same.
 
 **Test.** `a_short_attempt_that_a_lost_link_undoes_is_a_stall_however_old_the_link`, `a_lost_link_does_not_charge_a_step_with_the_work_of_one_that_committed`,
-`nor_with_the_work_of_one_that_failed` and `a_long_step_outlasts_an_election_and_a_reset_however_far_apart`, in the client's `tests/session.rs`.
+`nor_with_the_work_of_one_that_failed` and `a_long_step_outlasts_an_election_and_a_reset_however_far_apart`, in the client's `tests/session/stalls.rs`.
 
 **Cost.** A step that loses its connection soon after another fault is charged up to 12 s more, as it would be for any other second fault. So it may fail where it used to get through.
 That time may also have gone on a load or on a wait for its turn, which the client cannot tell from an attempt. [Few seeds are touched](../last-sweep-of-seeds.md#a-review-of-the-three-rules-and-the-clients-fix).

@@ -7,7 +7,7 @@
 **Fix.** The unasked answer also says since when any shard has been out of reach, and the client charges the saves and reads that follow a step which has yet to arrive. The leader does the same for those in its queues.
 It also goes through each variable's absent shards once for such an answer, and not once for each compiled step.
 
-**Test.** `a_save_or_a_read_behind_an_arriving_step_fails_in_time_for_any_shard`, in `crates/client/tests/session.rs`. The real cases now end after 25 s.
+**Test.** `a_save_or_a_read_behind_an_arriving_step_fails_in_time_for_any_shard`, in `crates/client/tests/session/slow_links.rs`. The real cases now end after 25 s.
 
 **Cost.** The answer has one more time in it. A client gives all of its calls up together, so the step in front then ends with `OutcomeUnknown`, though it would have succeeded alone.
 A read or a save [that needs no such shard](call_behind_a_step_is_not_judged_by_its_own_shards.md) now fails there too.

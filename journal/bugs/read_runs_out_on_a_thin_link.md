@@ -6,6 +6,6 @@
 
 **Fix.** Chunks of one snapshot count as a lone call, if the session has no other.
 
-**Test.** `a_read_waits_for_as_long_as_its_chunks_are_arriving_but_vouches_for_no_other_call`, in `crates/client/tests/session.rs`. The real case now succeeds after 35 s, and one of 4 MB at 600 kbit/s after 55.
+**Test.** `a_read_waits_for_as_long_as_its_chunks_are_arriving_but_vouches_for_no_other_call`, in `crates/client/tests/session`. The real case now succeeds after 35 s, and one of 4 MB at 600 kbit/s after 55.
 
 **Cost.** A read hears of a fault only after [the chunks that are on their way](buffered_answer_puts_off_the_error.md).

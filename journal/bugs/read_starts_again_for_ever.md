@@ -6,4 +6,4 @@
 
 **Fix.** The pin that follows an interrupted read, and the reads of that snapshot, date from the reader's first attempt in [the account of stalls](../one-account-of-stalls.md). The lost links therefore add up.
 
-**Test.** In the client's `tests/session.rs`, `a_read_that_keeps_starting_again_has_one_patience_for_all_its_attempts`.
+**Test.** In the client's `tests/session/stalls.rs`, `a_read_that_keeps_starting_again_has_one_patience_for_all_its_attempts`.

@@ -9,4 +9,4 @@ so sought none. One call that runs out then ends all of the session's.
 
 **Fix.** Time in which a session has no call is no stall, whether or not it has a link. A `Pin` takes over an interrupted read's account only if it comes within 2 s, or [within the same call](slow_reader_starts_again_for_ever.md).
 
-**Test.** `a_readers_own_pause_is_not_charged_to_its_next_attempt` and `a_pin_long_after_an_interrupted_read_has_an_account_of_its_own`, in `crates/client/tests/session.rs`. The simulator no longer excuses such errors.
+**Test.** `a_readers_own_pause_is_not_charged_to_its_next_attempt` and `a_pin_long_after_an_interrupted_read_has_an_account_of_its_own`, in `crates/client/tests/session/stalls.rs`. The simulator no longer excuses such errors.

@@ -8,6 +8,6 @@ raised that step's `Unavailable`.
 **Fix.** Such a step goes to the leader marked as doomed, and the leader answers from the key first. If it has not committed, the caller
 gets the error that broke the streak, as before.
 
-**Test.** `a_retry_in_a_broken_streak_is_answered_from_its_key`, in `crates/client/tests/session.rs`.
+**Test.** `a_retry_in_a_broken_streak_is_answered_from_its_key`, in `crates/client/tests/session/streaks.rs`.
 
 **Cost.** A doomed step takes a round trip, and with no leader it waits like any other call.

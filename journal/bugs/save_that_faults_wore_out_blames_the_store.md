@@ -7,4 +7,4 @@ that the store had made no headway for 25 s. The store was well.
 
 **Fix.** It names the store only if that has made no headway for at least 10 s, which is half of what a call may be stalled for.
 
-**Test.** `a_save_that_faults_have_worn_out_does_not_blame_the_store`, in `crates/client/tests/session.rs`.
+**Test.** `a_save_that_faults_have_worn_out_does_not_blame_the_store`, in `crates/client/tests/session/leaders.rs`.

@@ -6,4 +6,4 @@
 
 **Fix.** A second pin within one call of the user's is that call's read starting again, however late it comes.
 
-**Test.** `a_reader_that_is_slow_to_start_again_does_not_do_so_for_ever`, in `crates/client/tests/session.rs`.
+**Test.** `a_reader_that_is_slow_to_start_again_does_not_do_so_for_ever`, in `crates/client/tests/session/stalls.rs`.
