@@ -12,7 +12,6 @@
 //! An authority is replaced in three stages, and the subfolders are handed out after each. [`add_authority`] makes everyone
 //! trust the new one too, [`renew`] has it sign every certificate, and [`retire_authorities`] ends the trust in the old.
 
-use std::fmt::Display;
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -24,9 +23,11 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, 
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use crate::Result;
+use crate::ciphers::provider;
+use crate::error::failure;
 use crate::expiry::{expiry_of, time_of_day};
-use crate::security::{NODE_NAME, USER_PREFIX, provider};
-use crate::{Error, Result};
+use crate::peer::{NODE_NAME, USER_PREFIX};
 
 pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "cert.pem";
@@ -256,10 +257,6 @@ fn write_private(folder: &Path, name: &str, text: &str) -> Result<()> {
         fs::rename(&draft, &path)
     };
     write().map_err(failure(&path))
-}
-
-pub(crate) fn failure<E: Display>(path: &Path) -> impl FnOnce(E) -> Error {
-    move |reason| Error::Credentials { path: path.to_owned(), reason: reason.to_string() }
 }
 
 #[cfg(test)]

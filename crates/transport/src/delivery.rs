@@ -9,7 +9,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
-use crate::connection::{LEAST_PROGRESS_BYTES, PROGRESS_INTERVAL};
+/// On a thin link a long message shows progress with this much, once in `PROGRESS_INTERVAL`. Less does not, or a trickle could hold a call for ever.
+pub const LEAST_PROGRESS_BYTES: u64 = 16 << 10;
+/// It is half of the shortest silence that anyone watches for.
+pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A link is full if its round trips take this much longer than its best.
 const QUEUEING_OF_A_FULL_LINK: Duration = Duration::from_millis(10);

@@ -1,5 +1,6 @@
+use std::fmt::Display;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The result of anything in this crate.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -79,4 +80,9 @@ impl From<std::io::Error> for Error {
             _ => Self::Io(error),
         }
     }
+}
+
+/// Blames a file or a folder of credentials.
+pub(crate) fn failure<E: Display>(path: &Path) -> impl FnOnce(E) -> Error {
+    move |reason| Error::Credentials { path: path.to_owned(), reason: reason.to_string() }
 }

@@ -20,7 +20,8 @@ use rustls::sign::CertifiedKey;
 use rustls::{DigitallySignedStruct, DistinguishedName, RootCertStore, SignatureScheme};
 use tokio::sync::watch;
 
-use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, failure};
+use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
+use crate::error::failure;
 use crate::expiry::expiry_of;
 use crate::{Peer, Result};
 

@@ -3,6 +3,7 @@
 //! One side calls [`connect`] and the other [`Listener::accept`]. Both get a [`Connection`] whose peer is
 //! already known and allowed to use its [`Service`], and split it into a [`Sender`] and a [`Receiver`].
 
+mod ciphers;
 mod connection;
 pub mod credentials;
 mod delivery;
@@ -14,19 +15,19 @@ mod hello;
 mod keyring;
 mod lanes;
 mod listener;
+mod peer;
 mod security;
 mod tuning;
 pub mod web;
 
-pub use connection::{
-    Connection, LEAST_PROGRESS_BYTES, Receiver, Sender, connect, connect_with, next_connection_number,
-};
-pub use delivery::{Backlog, Delivery, EarlyArrivals, QueuedPackets};
+pub use connection::{Connection, Receiver, Sender, connect, connect_with, next_connection_number};
+pub use delivery::{Backlog, Delivery, EarlyArrivals, LEAST_PROGRESS_BYTES, QueuedPackets};
 pub use error::{Error, Result};
 pub use expiry::WARNING_PERIOD;
 pub use hello::Service;
 pub use lanes::{Lane, LaneReceiver, LaneRules, LaneSender};
 pub use listener::Listener;
-pub use security::{Peer, Security, Tls};
+pub use peer::Peer;
+pub use security::{Security, Tls};
 pub use stepwise_encoding::{Encoding, Versions};
 pub use tuning::tune_for_bursts;

@@ -3,51 +3,16 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ServerConfig};
 
-use crate::credentials::failure;
+use crate::ciphers::provider;
+use crate::error::failure;
 use crate::expiry::{SteadyClock, WARNING_PERIOD, expiry_of};
 use crate::keyring::Keyring;
-use crate::{Error, Result};
-
-/// The name in every node's certificate and in no user's. Addresses play no part, so nodes can move.
-pub(crate) const NODE_NAME: &str = "node.stepwise.invalid";
-/// A user's certificate holds this and then the user's name, as a URI.
-pub(crate) const USER_PREFIX: &str = "stepwise:user:";
-
-/// Who is at the other end of a connection.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Peer {
-    /// A master, an agent or their operator. Without TLS, everyone is.
-    Node,
-    /// The user with this name.
-    User(String),
-}
-
-impl Peer {
-    /// The holder of a chain that rustls has verified, as `peer_certificates` gives it.
-    pub fn from_certificates(chain: Option<&[CertificateDer<'_>]>) -> Result<Self> {
-        let nameless = || Error::Denied("the peer's certificate names neither a node nor a user".into());
-        let leaf = chain.and_then(<[_]>::first).ok_or_else(nameless)?;
-        let leaf = webpki::EndEntityCert::try_from(leaf).map_err(|_| nameless())?;
-        if let Some(name) = leaf.valid_uri_names().find_map(|uri| uri.strip_prefix(USER_PREFIX)) {
-            return Ok(Self::User(name.to_owned()));
-        }
-        let is_node = leaf.valid_dns_names().any(|name| name == NODE_NAME);
-        is_node.then_some(Self::Node).ok_or_else(nameless)
-    }
-}
-
-impl std::fmt::Display for Peer {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Node => f.write_str("a node"),
-            Self::User(name) => write!(f, "user '{name}'"),
-        }
-    }
-}
+use crate::peer::NODE_NAME;
+use crate::{Error, Peer, Result};
 
 /// How a process protects its connections.
 #[derive(Clone, Debug, Default)]
@@ -166,26 +131,4 @@ impl Tls {
         let holder = keyring.keys().holder.clone();
         Ok(Self { client: Arc::new(client), server: Arc::new(server), holder, keyring, clock })
     }
-}
-
-/// AES-128-GCM comes first because it is the cheapest per byte, and tensors cross these links.
-///
-/// A caller chooses the curve, and P-384 costs a master's one thread ten times what the others do. So it is left out.
-pub(crate) fn provider() -> CryptoProvider {
-    use aws_lc_rs::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256;
-    CryptoProvider {
-        cipher_suites: vec![aes_gcm(), TLS13_CHACHA20_POLY1305_SHA256],
-        kx_groups: vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1],
-        ..aws_lc_rs::default_provider()
-    }
-}
-
-/// AWS-LC encrypts several blocks in one instruction only with AVX-512. Without that, as on a Zen 3, ring is twice as quick.
-fn aes_gcm() -> rustls::SupportedCipherSuite {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
-        #[allow(deprecated, reason = "ring lacks only newer exchanges of keys, and those are AWS-LC's")]
-        return rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
-    }
-    aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256
 }
