@@ -2,6 +2,7 @@
 
 mod commands;
 mod config;
+mod flags;
 mod local;
 mod logs;
 mod process;

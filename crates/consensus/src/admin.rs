@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use stepwise_transport::Security;
 
-use crate::rejoin::{Discovery, Until, best_placed, standstill};
+use crate::discovery::{Discovery, Until};
+use crate::rejoin::{best_placed, standstill};
 use crate::rpc::{Link, Reply, Request};
 use crate::{Error, Result};
 

@@ -19,8 +19,8 @@ use tokio::time::sleep;
 
 use crate::Machine;
 use crate::incarnation::{Incarnation, silence};
-use crate::raft::{IncarnationId, Metrics, random_id};
 use crate::rpc::{Reply, Request};
+use crate::types::{IncarnationId, Metrics, random_id};
 
 /// How often a follower checks that the leader's keepalives are still arriving.
 const CHECK: Duration = Duration::from_millis(20);

@@ -11,7 +11,7 @@ use stepwise_encoding::layout::Layouts;
 use stepwise_encoding::{Encoding, FIRST_TAGGED_LOG_VERSION};
 
 use crate::Machine;
-use crate::raft::Batch;
+use crate::types::Batch;
 
 /// The only version before the log was tagged that can still be read.
 pub(crate) const COMPACT_VERSION: u16 = FIRST_TAGGED_LOG_VERSION - 1;

@@ -14,11 +14,12 @@ use stepwise_transport::Security;
 use crate::Machine;
 use crate::disk::{Change, Writer};
 use crate::format::Format;
+use crate::raft;
 use crate::raft::log::Log;
 use crate::raft::machine::{Raft, Replica};
 use crate::raft::network::Network;
-use crate::raft::{self, Group, IncarnationId, Metrics, Types, Vote};
 use crate::rpc::{Bootstrap, Running};
+use crate::types::{Group, IncarnationId, Metrics, Types, Vote};
 
 /// Word from a leader, or from a quorum, counts as recent for this long.
 const RECENT: Duration = Duration::from_millis(1200);

@@ -13,11 +13,11 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
 use crate::Machine;
+use crate::discovery::{Discovery, Until};
 use crate::format::append_record;
 use crate::incarnation::{Incarnation, leads};
 use crate::raft::machine::Event;
-use crate::raft::{Batch, addresses};
-use crate::rejoin::{Discovery, Until};
+use crate::types::{Batch, addresses};
 
 /// The pause before the leader tries again to begin its term, to confirm it, or to write after its lease has run out.
 const RETRY: Duration = Duration::from_millis(5);

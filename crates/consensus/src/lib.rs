@@ -16,6 +16,7 @@
 //! Everything runs on the caller's tokio runtime, but for one thread that writes the log.
 
 pub mod admin;
+mod discovery;
 mod disk;
 mod error;
 mod failover;
@@ -28,6 +29,7 @@ mod raft;
 mod rejoin;
 mod rpc;
 mod server;
+mod types;
 
 pub use error::{Error, Result};
 pub use leadership::Leadership;

@@ -11,7 +11,7 @@ use openraft::alias::SerdeInstantOf;
 use openraft::{ChangeMembers, Instant, LogIdOptionExt, Precondition, TokioInstant};
 
 use crate::incarnation::{Incarnation, is_recent, leads};
-use crate::raft::{Group, IncarnationId, MemberSlot, Metrics, Types, random_id};
+use crate::types::{Group, IncarnationId, MemberSlot, Metrics, Types, random_id};
 use crate::{Error, Machine, Result};
 
 /// A learner this few entries behind holds up no commit for long.

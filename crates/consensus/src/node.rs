@@ -9,8 +9,8 @@ use tokio::sync::{Mutex, watch};
 use crate::disk::{Disk, Label, OldLog, off_thread};
 use crate::format::Format;
 use crate::incarnation::{Incarnation, JoinMode, leads, silence};
-use crate::raft::{IncarnationId, random_id};
 use crate::rpc::{PeerStatus, Stage};
+use crate::types::{IncarnationId, random_id};
 use crate::{Error, Leadership, Machine, Result, failover, member_slots};
 
 /// How to run one member.

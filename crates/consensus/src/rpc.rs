@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_transport::{Receiver, Security, Sender, Service, connect};
 
 use crate::disk::Summary;
-use crate::raft::{Group, IncarnationId, LogId, SnapshotMeta, Types, Vote};
+use crate::types::{Group, IncarnationId, LogId, SnapshotMeta, Types, Vote};
 use crate::{Error, Result};
 
 /// A snapshot goes from one master to another in pieces of this size.

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use stepwise_transport::Connection;
 
 use crate::incarnation::{JoinMode, has_leader};
-use crate::raft::Snapshot;
 use crate::raft::machine::Raft;
 use crate::rpc::{RaftCall, Reply, Request};
+use crate::types::Snapshot;
 use crate::{Error, Machine, Node, Result, failover, member_slots, rejoin};
 
 impl<M: Machine> Node<M> {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use stepwise_protocol::client::Error;
 
-use crate::context::Context;
 use crate::outbox::Caller;
+use crate::settings::Settings;
 
 /// A store that is well moves less than this within a brief wait, so a longer one is no work, however many requests succeed.
 pub(super) const BULK_BYTES: u64 = 1 << 20;
@@ -65,13 +65,13 @@ impl Patience {
     }
 
     /// The error to give up with, if it is time to.
-    pub fn wait_or_fail(&mut self, wait: Wait, cx: &Context) -> Option<Error> {
+    pub fn wait_or_fail(&mut self, wait: Wait, now: Duration, settings: &Settings) -> Option<Error> {
         match wait {
             Wait::Busy | Wait::Slow(..) => None,
             Wait::Hopeless(error) => Some(error),
             Wait::Trouble(since, why) => {
                 let troubled = *self.troubled.get_or_insert(since.max(self.arrived));
-                (cx.now - troubled >= cx.settings.patience).then_some(Error::Unavailable(why))
+                (now - troubled >= settings.patience).then_some(Error::Unavailable(why))
             }
         }
     }

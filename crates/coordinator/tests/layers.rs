@@ -4,22 +4,13 @@ use std::path::{Path, PathBuf};
 
 /// From the bottom up. A module may use those of its own layer and of the layers before it.
 const LAYERS: &[&[&str]] = &[
-    // The context, what it holds, and the constants and plain types at the crate's root.
-    &[
-        "context",
-        "cluster",
-        "health",
-        "sharing",
-        "planner",
-        "io",
-        "store_jobs",
-        "late_calls",
-        "parcels",
-        "outbox",
-        "settings",
-        "wait",
-        "TICK",
-    ],
+    &["TICK", "store_jobs"],
+    &["planner"],
+    &["io"],
+    &["late_calls", "outbox", "settings"],
+    &["wait"],
+    // The context holds the state of these four, and each adds its own methods to the context.
+    &["context", "cluster", "health", "sharing", "parcels"],
     &["durability"],
     &["monitoring"],
     &["shards"],

@@ -4,16 +4,16 @@
 //! counts is the heaviest run of that many rows, which may span pages.
 
 use std::collections::VecDeque;
-use std::io::Result;
+use std::io::{Error, Result};
 
 use parquet::basic::{Encoding, Type};
 use parquet::column::page::Page;
 use parquet::data_type::ByteArray;
 use parquet::schema::types::ColumnDescriptor;
+use stepwise_tensor::TensorError;
 use stepwise_tensor::account::Reservation;
 
 use crate::column::ROWS_AT_ONCE;
-use crate::pages::too_large;
 use crate::thrift::{Input, corrupt};
 
 /// What a decoded value's two levels take.
@@ -266,6 +266,10 @@ impl Lengths {
         // No task has this much, and sums of it cannot overflow.
         Ok(sum.min(1 << 48))
     }
+}
+
+pub(crate) fn too_large(error: TensorError) -> Error {
+    Error::other(format!("one of its pages is too large, since {error}"))
 }
 
 #[cfg(test)]

@@ -12,11 +12,10 @@ use parquet::basic::Encoding;
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::schema::types::ColumnDescriptor;
-use stepwise_tensor::TensorError;
 use stepwise_tensor::account::Reservation;
 
 use crate::codec::Codec;
-use crate::decoded::Decoded;
+use crate::decoded::{Decoded, too_large};
 use crate::footer::Chunk;
 use crate::object::Object;
 use crate::thrift::{Input, Wire, corrupt};
@@ -70,10 +69,6 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
     fn as_ref(&self) -> &[u8] {
         self.bytes.as_ref()
     }
-}
-
-pub(crate) fn too_large(error: TensorError) -> Error {
-    Error::other(format!("one of its pages is too large, since {error}"))
 }
 
 impl Header {

@@ -24,11 +24,11 @@ use super::history::Request;
 use super::keeps::KeepEdit;
 use super::lineage::Lineage;
 use super::lives::LifeEdit;
-use super::manifest::{Serial, Token};
+use super::manifest::{Archive, Serial, Token};
 use super::packed::Packed;
 use super::saving::SavingEdit;
 use super::shard_versions::ShardSubset;
-use super::workspace::{Activity, Archive, Metadata, Upload, Witness};
+use super::workspace::{Activity, Metadata, Upload, Witness};
 use super::{MachineEntry, Presence};
 
 /// One decision about the cluster.

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
-use stepwise_protocol::{Part, VariableId};
+use stepwise_protocol::{Part, StepNumber, VariableId};
 
 use super::catalog::{Declaration, Entry, SavedState, SavedVariable};
-use super::manifest::Serial;
+use super::manifest::{Serial, history_path};
 use super::workspace::Metadata;
 
 impl SavedVariable {
@@ -72,6 +72,20 @@ impl SavedState {
 }
 
 impl Metadata {
+    /// What the workspace cannot be recovered without: its history, its base checkpoint, and the first values of later variables.
+    pub fn vital_paths(&self) -> impl Iterator<Item = String> {
+        let saved = self.base().into_iter().flat_map(|base| base.needed_parts());
+        let parts = saved.chain(self.unsaved_parts()).map(|(_, part)| part.path.clone());
+        self.history_paths().into_iter().chain(parts)
+    }
+
+    /// The path of each file of its history, in order.
+    pub fn history_paths(&self) -> Vec<String> {
+        let Self { folder, archives, .. } = self;
+        let starts = std::iter::once(StepNumber(0)).chain(archives.iter().map(|archive| archive.last));
+        starts.zip(archives).map(|(after, &archive)| history_path(folder, after, archive)).collect()
+    }
+
     /// Every part that a kept checkpoint needs, once, with the variable that it is of.
     pub fn needed_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
         let mut seen = FxHashSet::default();

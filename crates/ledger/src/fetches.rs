@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use stepwise_protocol::StepNumber;
 use stepwise_tensor::Tensor;
 
-use super::workspace::weight;
-
 /// What a workspace's kept fetches may weigh in all. The oldest make room.
 const KEPT_BYTES: usize = 16 << 20;
+/// What a tensor that a master holds counts for, beside its values.
+pub const TENSOR_OVERHEAD_BYTES: usize = 256;
 
 /// The fetches of recent steps, so that a retry of one that has committed gets the same answer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,4 +57,9 @@ impl KeptFetches {
             self.weight -= oldest.weight;
         }
     }
+}
+
+/// The memory that tensors take, counting the small ones fairly.
+pub fn weight(tensors: &[Tensor]) -> usize {
+    tensors.iter().map(|tensor| tensor.bytes().len() + TENSOR_OVERHEAD_BYTES).sum()
 }

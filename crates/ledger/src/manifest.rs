@@ -25,8 +25,6 @@ use serde::{Deserialize, Serialize};
 use stepwise_protocol::StepNumber;
 use twox_hash::XxHash3_64;
 
-use super::workspace::{Archive, Metadata};
-
 /// The folder of the objects by which leaders claim their fencing tokens.
 pub const FENCES: &str = "fences/";
 /// The folder of all workspaces' manifests and tombstones.
@@ -55,6 +53,15 @@ pub struct Serial {
     pub token: Token,
     /// How many that leader had taken by then.
     pub count: u64,
+}
+
+/// A file of history. It starts after the last step of the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Archive {
+    /// It names the file, and no other.
+    pub serial: Serial,
+    /// The last step that it holds.
+    pub last: StepNumber,
 }
 
 /// The name of an object under [`MANIFESTS`]. Of those with one stem, the greatest is the newest.
@@ -225,19 +232,4 @@ pub fn history_path(folder: &str, after: StepNumber, Archive { serial, last }: A
 /// The path of an index. It is beside the history, and is checked and swept with that.
 pub fn index_path(folder: &str, serial: Serial) -> String {
     format!("{}{serial}.index", history_of(folder))
-}
-
-impl Metadata {
-    /// What the workspace cannot be recovered without: its history, its base checkpoint, and the first values of later variables.
-    pub fn vital_paths(&self) -> impl Iterator<Item = String> {
-        let saved = self.base().into_iter().flat_map(|base| base.needed_parts());
-        let parts = saved.chain(self.unsaved_parts()).map(|(_, part)| part.path.clone());
-        history_paths(self).into_iter().chain(parts)
-    }
-}
-
-/// The path of each file of a workspace's history, in order.
-pub fn history_paths(Metadata { folder, archives, .. }: &Metadata) -> Vec<String> {
-    let starts = std::iter::once(StepNumber(0)).chain(archives.iter().map(|archive| archive.last));
-    starts.zip(archives).map(|(after, &archive)| history_path(folder, after, archive)).collect()
 }

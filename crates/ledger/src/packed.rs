@@ -15,7 +15,6 @@ use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::lost_steps::{LostSeries, LostStretch, join_key, split_key};
 use twox_hash::XxHash3_128;
 
-use super::format::{Flaw, decode_history};
 use super::history::{Request, RunId, Stretch};
 
 /// A [`Stretch`] in a compact form, in which keys that count upwards take little room.
@@ -128,11 +127,6 @@ impl Packed {
         Unindexed { first: *first, previous: *previous, steps: requests.len(), lines: lines.into() }
             .try_into()
             .expect("it was packed here")
-    }
-
-    /// Packs the stretches in a file of history.
-    pub fn decode_all(file: &[u8]) -> Result<Vec<Self>, Flaw> {
-        Ok(decode_history(file)?.iter().map(Self::new).collect())
     }
 
     /// What it takes beyond the number and the hash of work that even a counting key needs.

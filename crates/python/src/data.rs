@@ -1,7 +1,6 @@
 //! Finding a dataset's files, and reading them for the serial interpreter.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 use pyo3::exceptions::{PyOSError, PyTimeoutError, PyValueError};
@@ -12,7 +11,7 @@ use stepwise_graph::ops::Column;
 use stepwise_graph::serial::BatchReader;
 use stepwise_tensor::Tensor;
 
-use crate::session::SIGNAL_POLL;
+use crate::signals::interruptibly;
 
 /// The user's own process may read any file, and any bucket that it has been told how to reach.
 static ROOTS: LazyLock<Mutex<Arc<Roots>>> =
@@ -107,23 +106,6 @@ fn columns_in(json: &str) -> PyResult<Arc<[Column]>> {
     serde_json::from_str::<Vec<_>>(json)
         .map(Arc::from)
         .map_err(|error| PyValueError::new_err(error.to_string()))
-}
-
-/// Waits for work on a thread of its own, which is left behind at Ctrl-C.
-fn interruptibly<T: Send + 'static>(
-    py: Python<'_>,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> PyResult<T> {
-    let (sender, outcome) = mpsc::channel();
-    std::thread::Builder::new().spawn(move || drop(sender.send(work())))?;
-    let outcome = Mutex::new(outcome);
-    loop {
-        match py.detach(|| lock(&outcome).recv_timeout(SIGNAL_POLL)) {
-            Ok(outcome) => return Ok(outcome),
-            Err(RecvTimeoutError::Timeout) => py.check_signals()?,
-            Err(RecvTimeoutError::Disconnected) => return Err(PyOSError::new_err("its reader panicked")),
-        }
-    }
 }
 
 /// See [`stepwise_data::hash_of`].

@@ -6,6 +6,7 @@ mod graph;
 mod recycler;
 mod serving;
 mod session;
+mod signals;
 
 use pyo3::prelude::*;
 

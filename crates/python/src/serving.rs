@@ -10,7 +10,8 @@ use stepwise_checkpoint::{Selection, StoreError};
 use stepwise_protocol::client;
 use stepwise_serving::{Error, Order, Progress};
 
-use crate::session::{SIGNAL_POLL, exception};
+use crate::session::exception;
+use crate::signals::SIGNAL_POLL;
 
 fn to_exception(py: Python<'_>, error: Error) -> PyErr {
     let text = error.to_string();

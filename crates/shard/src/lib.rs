@@ -8,9 +8,11 @@
 mod changes;
 #[cfg(test)]
 mod compaction_tests;
+mod inputs;
 mod invariants;
 mod marks;
 mod past;
+mod rewind;
 mod scatter;
 mod selection;
 mod snapshot;
@@ -254,7 +256,7 @@ impl Shard {
                 return Ok(out);
             }
             past::gather(&self.value, &rows, out.bytes_mut());
-            past::rewind_rows(self.overwritten_since(newer), snapshot, &rows, out.bytes_mut());
+            rewind::rewind_rows(self.overwritten_since(newer), snapshot, &rows, out.bytes_mut());
             Ok(out)
         };
         Some(read())

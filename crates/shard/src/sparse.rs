@@ -11,8 +11,8 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, ensure, sum}
 
 use super::Shard;
 use super::changes::Bitmap;
+use super::inputs::expect;
 use super::past::Overwritten;
-use super::update::expect;
 
 /// The size of an id, and of the count, in a packing.
 const WORD_BYTES: usize = size_of::<u64>();

@@ -12,8 +12,8 @@ use stepwise_protocol::Version;
 use stepwise_protocol::coverage::Probe;
 use stepwise_tensor::{Result, Tensor, TensorError, sum};
 
+use super::inputs::expect;
 use super::past::{Overwritten, copy_row};
-use super::update::expect;
 use super::{Shard, Write};
 
 /// How many rows go at a time, when nothing runs between slices.

@@ -1,8 +1,9 @@
 //! Applying one update in place.
 
 use stepwise_graph::UpdateKind;
-use stepwise_tensor::{DType, Result, Tensor, TensorError, sum};
+use stepwise_tensor::{Result, Tensor, TensorError, sum};
 
+use super::inputs::expect;
 use super::past::Overwritten;
 use super::{Shard, SpilledWrite};
 
@@ -66,11 +67,4 @@ impl Shard {
         expect(x, self.value.dtype(), &[ids.shape(), self.value.row_shape()].concat())?;
         self.write_rows(ids, x.bytes(), add)
     }
-}
-
-pub(super) fn expect(x: &Tensor, dtype: DType, shape: &[usize]) -> Result<()> {
-    if x.dtype() == dtype && x.shape() == shape {
-        return Ok(());
-    }
-    Err(TensorError::Mismatch(format!("expected {dtype} {shape:?}, but got {} {:?}", x.dtype(), x.shape())))
 }

@@ -12,8 +12,6 @@ use stepwise_protocol::{
 use stepwise_tensor::{DType, Tensor};
 use stepwise_trace::Timeline;
 
-use crate::agent::Stamp;
-
 /// From an agent to one of its tasks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToTask {
@@ -170,3 +168,10 @@ macro_rules! carry_transfers {
     )*};
 }
 carry_transfers!(ToTask, FromTask | Rows, PeerMessage | EchoRequest | Fragment);
+
+/// Says when a request for an echo left, by its sender's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub(crate) sent: i64,
+    pub(crate) bytes: u32,
+}

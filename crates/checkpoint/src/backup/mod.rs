@@ -223,8 +223,7 @@ impl Backup {
         }
         let parts = metadata.needed_parts().chain(metadata.unsaved_parts());
         let parts = parts.map(|(_, part)| (part.path.clone(), Some(part.clone())));
-        let history =
-            manifest::history_paths(metadata).into_iter().chain(indexes.to_vec()).map(|path| (path, None));
+        let history = metadata.history_paths().into_iter().chain(indexes.to_vec()).map(|path| (path, None));
         let mut missing = BTreeSet::new();
         for (path, part) in parts.chain(history) {
             match self.files.get_mut(&path) {

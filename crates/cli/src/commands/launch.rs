@@ -43,7 +43,7 @@ pub struct Launch {
     #[arg(long)]
     store: Option<String>,
     /// How long a shard may be unreachable before its workspace rolls back, and its machine is replaced
-    #[arg(long, value_name = "SECONDS", value_parser = super::nodes::seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = crate::flags::seconds)]
     shard_grace: Option<Duration>,
     /// How many CPUs to ask for, for each machine [default: one for each of its tasks]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]

@@ -12,6 +12,7 @@ use stepwise_node::AgentConfig;
 use stepwise_transport::Security;
 use tracing_subscriber::filter::Targets;
 
+use crate::flags::seconds;
 use crate::logs::{
     LogFormat, {self},
 };
@@ -123,10 +124,6 @@ pub struct Master {
     no_parameter_tasks: bool,
     #[command(flatten)]
     node: Node,
-}
-
-pub fn seconds(text: &str) -> anyhow::Result<Duration> {
-    Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
 
 impl Master {

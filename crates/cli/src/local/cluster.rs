@@ -46,7 +46,7 @@ pub struct Options {
     #[arg(long)]
     tls: bool,
     /// How long a shard may be unreachable before its workspace rolls back to a checkpoint
-    #[arg(long, value_name = "SECONDS", value_parser = crate::commands::nodes::seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = crate::flags::seconds)]
     shard_grace: Option<Duration>,
     #[command(flatten)]
     offers: Offers,

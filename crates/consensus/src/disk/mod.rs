@@ -22,7 +22,7 @@ pub(crate) use snapshot::Label;
 pub(crate) use writer::{Change, Writer};
 
 use crate::format::Format;
-use crate::raft::IncarnationId;
+use crate::types::IncarnationId;
 
 const INCARNATION_PREFIX: &str = "incarnation-";
 

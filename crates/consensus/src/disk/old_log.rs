@@ -13,7 +13,7 @@ use super::writer::SEGMENT_PREFIX;
 use super::{Change, Label, damaged, numbered, snapshot};
 use crate::Machine;
 use crate::format::{COMPACT_VERSION, Format, GIVE_UP_ADVICE, replay_compact};
-use crate::raft::{Entry, LogId, Membership, addresses, term_of};
+use crate::types::{Entry, LogId, Membership, addresses, term_of};
 
 /// What members show each other of their logs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use stepwise_transport::frame;
 
 use super::{damaged, sync_folder};
 use crate::format::{Format, version_of};
-use crate::raft::{Snapshot, SnapshotMeta};
+use crate::types::{Snapshot, SnapshotMeta};
 
 pub(super) const FILE: &str = "snapshot";
 /// A snapshot is written to disk in pieces of this size, so that the log's syncs do not queue behind all of it.

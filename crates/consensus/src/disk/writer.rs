@@ -14,7 +14,7 @@ use stepwise_transport::frame;
 use tokio::sync::{oneshot, watch};
 
 use super::{Label, off_thread, snapshot, sync_folder};
-use crate::raft::{Entry, Snapshot};
+use crate::types::{Entry, Snapshot};
 
 pub(super) const SEGMENT_PREFIX: &str = "log-";
 /// A segment grows by this many zeroes at a time. Syncing a write over them touches no metadata.

@@ -8,8 +8,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 
-use super::{Entry, LogId, Types, Vote, entry_bytes};
+use super::entry_bytes;
 use crate::disk::{Change, Writer};
+use crate::types::{Entry, LogId, Types, Vote};
 
 /// One message to a follower stops growing here.
 const MESSAGE_BYTES: usize = 1 << 20;

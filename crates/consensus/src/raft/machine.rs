@@ -10,10 +10,11 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::{Entry, LogId, Snapshot, SnapshotMeta, Types, addresses, entry_bytes, term_of};
+use super::entry_bytes;
 use crate::Machine;
 use crate::disk::{Writer, off_thread};
 use crate::format::{Format, encode_state};
+use crate::types::{Entry, LogId, Snapshot, SnapshotMeta, Types, addresses, term_of};
 
 pub(crate) type Raft<M> = openraft::Raft<Types, Replica<M>>;
 

@@ -10,8 +10,8 @@ use openraft::raft::{
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use stepwise_transport::Security;
 
-use super::{Group, IncarnationId, MemberSlot, Snapshot, Types, Vote};
 use crate::rpc::{Link, RaftCall, Reply, Request};
+use crate::types::{Group, IncarnationId, MemberSlot, Snapshot, Types, Vote};
 use crate::{Error, Result};
 
 pub(crate) struct Network {

@@ -8,14 +8,15 @@ use futures_util::future::join_all;
 use openraft::StoredMembership;
 use openraft::vote::leader_id_std::CommittedLeaderId;
 
+use super::discovery;
 use super::rules::{self, Plan};
-use super::{Discovery, Until, discovery};
+use crate::discovery::{Discovery, Until};
 use crate::disk::off_thread;
 use crate::format::encode_state;
 use crate::incarnation::JoinMode;
 use crate::node::Phase;
-use crate::raft::{Group, LogId, MemberSlot, Membership, SnapshotMeta, random_id};
 use crate::rpc::{Bootstrap, Link, PeerStatus, Reply, Request};
+use crate::types::{Group, LogId, MemberSlot, Membership, SnapshotMeta, random_id};
 use crate::{Error, Machine, Node, Result};
 
 /// The operator's word is taken only after this long without a leader, in case an election is under way.

@@ -1,7 +1,6 @@
 //! Getting a node into its cluster, and noticing when it must start again.
 
 mod bootstrap;
-mod discovery;
 mod rules;
 #[cfg(test)]
 mod tests;
@@ -10,13 +9,13 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 pub(crate) use bootstrap::resume;
-pub(crate) use discovery::{Discovery, Until};
 pub(crate) use rules::{best_placed, standstill};
 
+use crate::discovery::{Discovery, Until};
 use crate::incarnation::{Incarnation, JoinMode, has_leader, leads, votes};
 use crate::node::Phase;
-use crate::raft::{IncarnationId, Metrics, addresses, term_of};
 use crate::rpc::{Link, Reply, Request};
+use crate::types::{IncarnationId, Metrics, addresses, term_of};
 use crate::{Error, Machine, Node, Result, failover, member_slots};
 
 /// How often a running master checks whether its incarnation is still of use to the cluster.

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::Discovery;
+use crate::discovery::Discovery;
 use crate::disk::Summary;
-use crate::raft::IncarnationId;
 use crate::rpc::{PeerStatus, Running, Stage};
+use crate::types::IncarnationId;
 
 /// A bootstrap that the discovery allows.
 #[derive(Debug)]

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use openraft::vote::leader_id_std::CommittedLeaderId;
 
-use super::Discovery;
 use super::rules::{bootstrap, hopeless, standstill};
+use crate::discovery::Discovery;
 use crate::disk::{Label, Summary};
-use crate::raft::{Group, LogId};
 use crate::rpc::{PeerStatus, Running, Stage};
+use crate::types::{Group, LogId};
 
 fn member_slots<T: FromIterator<String>>(letters: &str) -> T {
     letters.chars().map(String::from).collect()

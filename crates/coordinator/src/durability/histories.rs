@@ -134,7 +134,7 @@ impl Histories {
         for state in &mut metadata.checkpoints {
             Arc::make_mut(state).variables.values_mut().for_each(|saved| disown(&mut saved.homes));
         }
-        reading.unread = manifest::history_paths(metadata);
+        reading.unread = metadata.history_paths();
         cx.record(Change::Recovering(reading.stem()));
         self.go_on(cx, reading);
     }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::format::{Indexes, encode_history, encode_manifest_with};
-use stepwise_ledger::manifest::{self, ManifestName, RESERVED_STEPS, Serial};
+use stepwise_ledger::manifest::{self, Archive, ManifestName, RESERVED_STEPS, Serial};
 use stepwise_ledger::part_lists::PartList;
 use stepwise_ledger::saving::Repair;
-use stepwise_ledger::workspace::{Activity, Archive, WorkspaceState};
+use stepwise_ledger::workspace::{Activity, WorkspaceState};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{StepNumber, WorkspaceId};
 
@@ -141,7 +141,7 @@ impl Publisher {
         let state = cx.state(self.id);
         // Every audit reports the loss until there is a new manifest, and must not start the rewriting over.
         if state.metadata.archives.first().is_some_and(|first| Some(first.serial) < state.last_published) {
-            let first = manifest::history_paths(&state.metadata).swap_remove(0);
+            let first = state.metadata.history_paths().swap_remove(0);
             self.rewrite_history(cx, &first);
         }
         self.inspector.note_gone_back(cx);
@@ -183,8 +183,7 @@ impl Publisher {
             self.has_indexed = false;
             return true;
         }
-        let Some(intact) = manifest::history_paths(cx.metadata(self.id)).iter().position(|it| it == path)
-        else {
+        let Some(intact) = cx.metadata(self.id).history_paths().iter().position(|it| it == path) else {
             return false;
         };
         tracing::warn!(path, "a file of history is missing or damaged, and will be written again");

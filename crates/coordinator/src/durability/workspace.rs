@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_ledger::change::Edit;
-use stepwise_ledger::manifest::history_paths;
 use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::Generation;
@@ -85,7 +84,7 @@ impl WorkspaceDurability {
 
     /// The files of history and the indexes that its manifests name.
     pub fn record_paths(&self, cx: &Context) -> Vec<String> {
-        [self.publisher.index_paths(cx), history_paths(cx.metadata(self.id))].concat()
+        [self.publisher.index_paths(cx), cx.metadata(self.id).history_paths()].concat()
     }
 
     /// Follows a store that has been put back from a backup.

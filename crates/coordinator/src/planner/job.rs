@@ -22,11 +22,11 @@ const FAILED: &str = "the planner failed on it, which is a bug";
 /// A call to the planner, with everything that it needs.
 #[derive(Debug)]
 pub struct PlanJob {
-    pub(super) workspace: WorkspaceId,
-    pub(super) payer: Subject,
-    pub(super) claim: PlanClaim,
-    pub(super) token: CancelToken,
-    pub(super) work: Work,
+    pub(crate) workspace: WorkspaceId,
+    pub(crate) payer: Subject,
+    pub(crate) claim: PlanClaim,
+    pub(crate) token: CancelToken,
+    pub(crate) work: Work,
 }
 
 /// What decides when a [`PlanJob`] has its turn.
@@ -57,7 +57,7 @@ impl Drop for CancelOnDrop {
 }
 
 #[derive(Debug)]
-pub(super) enum Work {
+pub(crate) enum Work {
     Search(Search),
     Review(Review),
 }

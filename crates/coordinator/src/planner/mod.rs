@@ -3,7 +3,6 @@
 //! A `job` carries all that one call needs. It plans a sparse step on `subsets` of the shards, and refuses a plan that
 //! exceeds the `plan_limits`.
 
-mod claims;
 pub mod job;
 pub mod plan_limits;
 pub mod search;

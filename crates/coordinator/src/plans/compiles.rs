@@ -203,7 +203,7 @@ impl Plans {
                 .rewrite_first_values(cx, shards, &mut compiling)
                 .and_then(|()| self.lay_out(cx, shards, budget, fingerprint));
             waits.extend(progress.clone().err().map(|wait| (compiling.caller, wait)));
-            match progress.map_err(|wait| compiling.patience.wait_or_fail(wait, cx)) {
+            match progress.map_err(|wait| compiling.patience.wait_or_fail(wait, cx.now, &cx.settings)) {
                 Ok(()) => {
                     self.provisional.keep_those_of(&compiling.compiled.step);
                     // Installing starts now, and its outcome is the first step's business.

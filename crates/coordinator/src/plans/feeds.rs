@@ -4,7 +4,7 @@
 //! the size that it was placed for, so it is planned again for the real shapes.
 
 use stepwise_graph::{Op, Step};
-use stepwise_ledger::workspace::TENSOR_OVERHEAD_BYTES;
+use stepwise_ledger::fetches::TENSOR_OVERHEAD_BYTES;
 use stepwise_protocol::parcel::Item;
 use stepwise_tensor::{DType, Shape, Tensor};
 

@@ -1,6 +1,6 @@
 //! From a client's graph to programs that are ready on the workers.
 //!
-//! `compiles` answers the client, and keeps its step as `compiled`. `planning` gives it a `layout` or a `refusal`, and `new_variables` creates its variables
+//! `compiles` answers the client, and keeps its step as `compiled`. `planning` has `jobs` find it a `layout` or a `refusal`, and `new_variables` creates its variables
 //! once their `first_values` are in the store. Some are only `provisional`. `installs` hands the plan to the machines, which gives it a `route`,
 //! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another, and
 //! `inheritance` goes on with the last leader's. `pace` measures it
@@ -15,6 +15,7 @@ mod footprint;
 mod inheritance;
 mod installation;
 mod installs;
+mod jobs;
 mod layout;
 mod new_variables;
 mod oversize;

@@ -295,7 +295,8 @@ impl Shards {
                 connection,
                 Waiter { call, began: waiting.patience.arrived(), kind: CallKind::Other },
             );
-            match progress.map_err(|wait| waiting.patience.wait_or_fail(wait, cx).or(spent)) {
+            match progress.map_err(|wait| waiting.patience.wait_or_fail(wait, cx.now, &cx.settings).or(spent))
+            {
                 Ok(()) => cx.out.reply(waiting.caller, Ok(Reply::Done)),
                 Err(None) => self.moves.waiting.push(waiting),
                 Err(Some(error)) => {

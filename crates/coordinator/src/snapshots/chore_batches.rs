@@ -292,7 +292,9 @@ impl ChoreBatches {
             Some((error, _)) => Err(Wait::Hopeless(Error::Checkpoint(error.to_string()))),
         };
         self.waits.extend(progress.clone().err().map(|wait| (id, wait)));
-        if let Some(error) = progress.err().and_then(|wait| chore_batch.patience.wait_or_fail(wait, cx)) {
+        if let Some(error) =
+            progress.err().and_then(|wait| chore_batch.patience.wait_or_fail(wait, cx.now, &cx.settings))
+        {
             self.cancel(cx, id);
             Some(Err(error))
         } else if chore_batch.unsent.is_empty()

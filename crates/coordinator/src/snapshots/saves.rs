@@ -161,7 +161,7 @@ impl Snapshots {
 
     /// Counts a wait against the first save, and gives the error to fail it with if it has waited long enough.
     pub fn charge_wait_to_first_save(&mut self, cx: &Context, wait: Wait) -> Option<Error> {
-        self.saves.queue[0].patience.wait_or_fail(wait, cx)
+        self.saves.queue[0].patience.wait_or_fail(wait, cx.now, &cx.settings)
     }
 
     fn pop_first_save(&mut self, cx: &Context, durability: &mut WorkspaceDurability) -> Save {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use stepwise_graph::GraphError;
 use stepwise_ledger::change::{Commit, Edit, SessionEdit};
-use stepwise_ledger::workspace::{KEPT_BYTES_A_STEP, weight};
+use stepwise_ledger::fetches::weight;
+use stepwise_ledger::workspace::KEPT_BYTES_A_STEP;
 use stepwise_protocol::client::{Error, Request};
 use stepwise_protocol::step::Failure;
 use stepwise_protocol::{PlanId, StepKey, StepNumber};

@@ -213,7 +213,7 @@ impl Steps {
     /// Has a session's next step wait, or fails it if waiting will not help or has gone on for too long.
     pub fn wait_or_fail(&mut self, cx: &mut Context, id: SessionId, wait: Wait) -> Turn {
         let pending = self.sessions.get_mut(&id).and_then(|session| session.queue.front_mut());
-        match pending.expect("a step is waiting").patience.wait_or_fail(wait, cx) {
+        match pending.expect("a step is waiting").patience.wait_or_fail(wait, cx.now, &cx.settings) {
             None => return Turn::Passed,
             // A machine may join, and make room for the next step, just after this one has found none.
             Some(

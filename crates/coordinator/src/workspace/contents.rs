@@ -40,7 +40,7 @@ impl Workspace {
             Err(Error::Unavailable(why)) if self.listings.len() < MOST_WAITING_LISTINGS => {
                 let wait = Wait::Trouble(cx.now, why);
                 self.note_waits(cx, [(listing.caller, wait.clone())]);
-                match listing.patience.wait_or_fail(wait, cx) {
+                match listing.patience.wait_or_fail(wait, cx.now, &cx.settings) {
                     Some(error) => cx.out.refuse(listing.caller, error),
                     None => self.listings.push(listing),
                 }

@@ -5,6 +5,7 @@ use stepwise_protocol::StepNumber;
 
 use super::{Flaw, decode, decode_all, encode};
 use crate::history::{Request, RunId, Stretch};
+use crate::packed::Packed;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,4 +48,11 @@ pub fn decode_history(bytes: &[u8]) -> Result<Vec<Stretch>, Flaw> {
         let stretch = Stretch { first: StepNumber(first), previous: StepNumber(previous), requests };
         stretch.is_sound().then_some(stretch).ok_or_else(|| "its steps are out of order".into())
     })
+}
+
+impl Packed {
+    /// Packs the stretches in a file of history.
+    pub fn decode_all(file: &[u8]) -> Result<Vec<Self>, Flaw> {
+        Ok(decode_history(file)?.iter().map(Self::new).collect())
+    }
 }

@@ -22,10 +22,10 @@ use crate::layers::Layer;
 use crate::lineage::{Holder, Lineage};
 use crate::loops::{Loop, Loops};
 use crate::manifest::{
-    ManifestName, Serial, Token, {self},
+    Archive, ManifestName, Serial, Token, {self},
 };
 use crate::variable_drops::{VariableDrop, VariableDrops};
-use crate::workspace::{Archive, LossEntry, Metadata, Run};
+use crate::workspace::{LossEntry, Metadata, Run};
 
 fn golden_path(kind: &str, version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("src/format/golden/{kind}.{version}"))
@@ -388,7 +388,7 @@ fn names_match_their_golden_file() {
     let mut paths = vec![manifest::fence_path(Token(2)), name(false).path(), name(true).path()];
     assert_eq!(ManifestName::parse(&paths[2]), Some(name(true)));
     paths.extend([manifest::parts_of(&metadata.folder), manifest::initializers_of(&metadata.folder)]);
-    paths.extend(manifest::history_paths(&metadata));
+    paths.extend(metadata.history_paths());
     let files = paths[..3].iter().map(|path| file_of(path, Some(LifeId(10)))).collect();
     for (kind, names) in [("names", paths), ("names-in-a-life", files)] {
         let text = (names.join("\n") + "\n").into_bytes();

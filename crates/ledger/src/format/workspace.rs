@@ -14,9 +14,9 @@ use super::{Flaw, decode, decode_all, encode};
 use crate::catalog::Entry;
 use crate::history::RunId;
 use crate::loops::{Loop, Loops};
-use crate::manifest::{Serial, index_path};
+use crate::manifest::{Archive, Serial, index_path};
 use crate::variable_drops::{VariableDrop, VariableDrops};
-use crate::workspace::{Archive, LossEntry, Metadata, Run};
+use crate::workspace::{LossEntry, Metadata, Run};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -13,7 +13,7 @@ use crate::catalog::{Catalog, Entry, SavedState};
 use crate::history::RunId;
 use crate::keeps::Keeps;
 use crate::loops::Loops;
-use crate::manifest::Serial;
+use crate::manifest::{Archive, Serial};
 use crate::variable_drops::VariableDrops;
 
 /// The part of a workspace that a manifest holds.
@@ -63,15 +63,6 @@ pub struct Metadata {
     pub drops: VariableDrops,
     /// The files of history in the store, in order.
     pub archives: Vec<Archive>,
-}
-
-/// A file of history. It starts after the last step of the one before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Archive {
-    /// It names the file, and no other.
-    pub serial: Serial,
-    /// The last step that it holds.
-    pub last: StepNumber,
 }
 
 /// A named series of sessions that share their keys and their acknowledgements of losses.

@@ -13,9 +13,8 @@ use stepwise_protocol::client::{Loss, SessionId};
 use stepwise_protocol::lost_steps::LostStretch;
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{ChangeCount, Epoch, Generation, Incarnation, StepNumber, Ticket, VariableId};
-use stepwise_tensor::Tensor;
 
-pub use self::metadata::{Archive, LossEntry, Metadata, Run};
+pub use self::metadata::{LossEntry, Metadata, Run};
 use super::evaluations::Evaluations;
 use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
@@ -129,14 +128,6 @@ pub enum Activity {
     /// Yes: steps commit without waiting for the store.
     Busy,
 }
-
-/// The memory that tensors take, counting the small ones fairly.
-pub fn weight(tensors: &[Tensor]) -> usize {
-    tensors.iter().map(|tensor| tensor.bytes().len() + TENSOR_OVERHEAD_BYTES).sum()
-}
-
-/// What a tensor that a master holds counts for, beside its values.
-pub const TENSOR_OVERHEAD_BYTES: usize = 256;
 
 impl WorkspaceState {
     /// A workspace that has just been created, or recovered from the store.

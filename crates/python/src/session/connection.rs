@@ -23,9 +23,7 @@ use super::outcome::{exception, value};
 use super::upload::UploadLink;
 use crate::convert::to_tensor;
 use crate::graph::PyStep;
-
-/// How often a wait looks for Ctrl-C.
-pub(crate) const SIGNAL_POLL: Duration = Duration::from_millis(50);
+use crate::signals::SIGNAL_POLL;
 
 type Finished = (Py<PyAny>, CallId, Outcome);
 /// The caller's token, the call's id, and its value or else its exception.

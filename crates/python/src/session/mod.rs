@@ -9,7 +9,6 @@ mod upload;
 
 use pyo3::prelude::*;
 
-pub(crate) use self::connection::SIGNAL_POLL;
 pub(crate) use self::outcome::exception;
 
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {

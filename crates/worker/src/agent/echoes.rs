@@ -5,13 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use stepwise_program::MachineId;
 use stepwise_protocol::control::{Host, RoundTrip, SlowLink};
 use stepwise_tensor::{DType, Tensor};
 use stepwise_trace::lag::{RecentDelays, stands_out};
 
 use crate::PeerMessage;
+use crate::message::Stamp;
 
 /// The size of the padding that some requests carry, to measure a link's bandwidth.
 const PADDING_BYTES: usize = 512 << 10;
@@ -20,13 +20,6 @@ const PADDING_EVERY: u64 = 3000;
 const PADDED: [u64; 8] = [6, 10, 14, 18, 26, 38, 60, 100];
 /// The most measured round trips that an agent holds until it next reports to the leader.
 const MOST_UNREPORTED: usize = 64;
-
-/// Says when a request for an echo left, by its sender's clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
-    sent: i64,
-    bytes: u32,
-}
 
 #[derive(Default)]
 pub(super) struct Echoes {

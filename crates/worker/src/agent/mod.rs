@@ -23,7 +23,6 @@ use self::deferred_sends::DeferredSends;
 pub use self::deferred_sends::LONGEST_DEFERRAL;
 pub use self::depot::Depot;
 use self::echoes::Echoes;
-pub(crate) use self::echoes::Stamp;
 use self::kept_plans::KeptPlans;
 use self::piggyback::Piggyback;
 use self::relay::Relaying;

@@ -99,7 +99,7 @@ impl Garbage {
     }
 
     pub fn history(metadata: &Metadata) -> Self {
-        let needed = manifest::history_paths(metadata).into_iter().collect();
+        let needed = metadata.history_paths().into_iter().collect();
         let folder = manifest::history_of(&metadata.folder);
         Self { folder, before: metadata.serial, needed, ..Self::default() }
     }

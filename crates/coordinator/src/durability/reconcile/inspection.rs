@@ -446,7 +446,7 @@ impl Proven {
             saved.flat_map(|state| state.variables.values()).flat_map(|saved| saved.layers.iter());
         let parts = own_layers.filter(|layer| is_new(layer.serial)).flat_map(|layer| &layer.parts);
         let first_values = missing::first_values(later).filter(|(id, _)| *id >= self.next_variable);
-        let archives = later.archives.iter().zip(manifest::history_paths(later));
+        let archives = later.archives.iter().zip(later.history_paths());
         let history = archives.filter(|(archive, _)| archive.serial > self.name.serial).map(|(_, path)| path);
         let history = history
             .chain(indexes.range(self.name.serial..).map(|&it| manifest::index_path(&later.folder, it)));
@@ -457,7 +457,7 @@ impl Proven {
 impl Inspection {
     fn missing_history(&self) -> Vec<String> {
         let Candidate { metadata, indexes, .. } = &self.candidate;
-        let mut paths = manifest::history_paths(metadata);
+        let mut paths = metadata.history_paths();
         paths.extend(indexes.iter().map(|&serial| manifest::index_path(&metadata.folder, serial)));
         paths.retain(|path| !self.listing.has(path));
         paths

@@ -88,7 +88,7 @@ impl Uploads {
             if !machines.is_empty() {
                 let outcome = self.grant(cx, workspace, request, machines.clone());
                 cx.out.reply(request.caller, outcome.map(Reply::Upload));
-            } else if let Some(error) = patience.wait_or_fail(wait.clone(), cx) {
+            } else if let Some(error) = patience.wait_or_fail(wait.clone(), cx.now, &cx.settings) {
                 cx.out.refuse(request.caller, error);
             } else {
                 self.waiting.push((request, patience));

@@ -3,9 +3,9 @@
 use stepwise_protocol::WorkspaceId;
 use stepwise_tensor::cancel::CancelToken;
 
-use super::job::{PlanClaim, PlanJob, Review, Work};
-use super::search::Search;
 use crate::context::Context;
+use crate::planner::job::{PlanClaim, PlanJob, Review, Work};
+use crate::planner::search::Search;
 
 impl PlanJob {
     pub(crate) fn search(
