@@ -45,8 +45,13 @@ Dates that a spreadsheet has turned into numbers stay numbers.
 
 ## What is not yet as planned
 
-- Imports still run in circles in 11 of the 23 crates. The coordinator's six parts are layered, but its lowest layer is one circle.
+- Imports still run in circles in 7 of the 23 crates, where they did in 14. We count the modules at each crate's root, and follow its re-exports, which an earlier count of 11 may not have.
+  The seven are `checkpoint`, `graph`, `planner`, `protocol`, `tensor`, and two whose circles have shrunk:
+  - The coordinator's had 12 modules and has 6. The context holds the state of the other five, and they add their methods to it. To part each one's state from its methods would put every subject in two folders, so we did not.
+  - The ledger's had 21. Ten are left, which are a workspace's state and the parts that it holds and that change it, and there is a pair, `history` and `packed`.
 - `durability` has its four folders and one function that deletes, but did not shrink: it has 4,618 lines. Its reconciler is several machines, and one of them calls that function.
 - The judge has one runner, record and list of faults, but each of its ten workloads has a checker of its own.
-- Three errors are still told apart or cut up by their text: S3's `NoSuchBucket`, the probe of a key in `_fit/loop.py`, and a refusal in `torch/_translate/translator.py`.
+- One kind of loss is still told by its text: `_fit/start.py` knows a stop of the whole cluster by how the reason begins. Losses are in the log and the store, so a field for that needs new formats.
+  PyTorch's generated assertions are known by their text too, and S3's refusals by the code in their body. An operation's error now has its `reason` as a value.
+- A search for runs of six lines that stand twice found no logic that is written twice in the product, only signatures, imports and lists of fields.
 - We found no code that is kept only for old programs. What names 0.2 reads or guards what it stored.
