@@ -95,3 +95,7 @@ for a majority until we stopped it. Before that, 13 compute machines had lost po
 ## `dlrm` on 60 machines, again
 
 **Question.** Small tables are now spread over all parameter machines, and a link that a save fills is no longer taken for cut. How near does the job now come to the limit of links of 1 Gbit/s? One box cannot hold its 97 GiB beside 400 towers.
+
+At `a6462c48`, bfloat16 made 26.2 steps a minute over 153 s with two saves, where it had made 19.6, and 31 before the first save. No epoch ended, and the longest pause was 4.4 s, during a save. The busiest machine sent 82 MB a step.
+
+**Float32 then made only 5.7,** as the second job on that cluster. Its plan sent 560 MB from one parameter machine, where 158 had been measured before, and the planner itself forecast 30 s a step.
