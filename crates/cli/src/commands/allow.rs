@@ -6,7 +6,7 @@ use stepwise_client::Client;
 use stepwise_protocol::client::{Allowance, Priority, Request, Subject};
 use stepwise_protocol::limits::Limit;
 
-use super::inspect::Target;
+use super::target::Target;
 use crate::local::Folder;
 
 const EXAMPLES: &str = "\

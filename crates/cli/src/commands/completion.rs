@@ -3,7 +3,7 @@
 use clap::{Args, Command};
 use clap_complete::Shell;
 
-use super::inspect::show;
+use super::target::show;
 
 const EXAMPLES: &str = "\
 Examples:

@@ -12,7 +12,7 @@ use stepwise_checkpoint::{Selection, Store};
 use stepwise_protocol::keeps::check_checkpoint_name;
 use stepwise_serving::{FILE_BYTES, Order, Precision, Progress, Summary};
 
-use super::inspect::show;
+use super::target::show;
 use crate::local::{DEFAULT_DATA, Folder};
 
 /// How often `stepwise export` and `stepwise apply` show their progress on a terminal.

@@ -10,7 +10,7 @@ use stepwise_protocol::client::{
     Reply, Request, VariableInfo, {self},
 };
 
-use super::inspect::{Target, open, show, status};
+use super::target::{Target, open, show, status};
 use crate::local::Folder;
 
 /// How often `stepwise drain` asks whether the machine is still in use.

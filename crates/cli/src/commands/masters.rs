@@ -4,7 +4,7 @@ use clap::{Args, Subcommand};
 use serde_json::json;
 use stepwise_master::admin::{Admin, Member, Role, Standstill};
 
-use super::inspect::{Target, show};
+use super::target::{Target, show};
 use crate::local::Folder;
 use crate::table::Table;
 

@@ -11,6 +11,7 @@ pub mod masters;
 pub mod nodes;
 pub mod python;
 pub mod store;
+mod target;
 pub mod up;
 pub mod watch;
 pub mod workspaces;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use clap::{Args, Subcommand};
 use stepwise_checkpoint::{Backup, Findings, Store, StoreError};
 
-use super::inspect::show;
+use super::target::show;
 use crate::local::{DEFAULT_DATA, Folder};
 
 #[derive(Args)]

@@ -11,7 +11,7 @@ use stepwise_dashboard::gateway::Gateway;
 use stepwise_protocol::client::{Reply, Request};
 use stepwise_protocol::watch::{SlowStep, Vitals, Watch};
 
-use super::inspect::{Target, show};
+use super::target::{Target, show};
 use super::workspaces::vitals_report;
 use crate::table::{Table, count, span};
 

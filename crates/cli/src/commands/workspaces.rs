@@ -8,7 +8,7 @@ use stepwise_client::{Client, Config};
 use stepwise_protocol::client::{Checkpoint, Reply, Request};
 use stepwise_protocol::watch::{Vitals, VitalsReport, Watch};
 
-use super::inspect::{Target, show};
+use super::target::{Target, show};
 use crate::table::{Table, count, span};
 
 const WORKSPACES_EXAMPLES: &str = "\
