@@ -61,7 +61,7 @@ impl Drop for Ending {
 }
 
 /// The cores that one kernel has beside its own.
-pub(crate) struct Borrowed(Vec<Core>);
+pub struct Borrowed(Vec<Core>);
 
 impl Borrowed {
     /// As many as are idle, and worth waking for so many multiply-adds. Work that gives way to others gets none.

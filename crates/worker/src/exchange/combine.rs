@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use stepwise_tensor::cancel::Counter;
+use stepwise_tensor::cancel::{self, Counter};
 use stepwise_tensor::sum::Addend;
 use stepwise_tensor::{
     DType, Result, Shape, Tensor, prefetch, prefetch_output, rows_ahead, vectorized, with_addend,
@@ -10,7 +10,7 @@ use stepwise_tensor::{
 
 use super::map::Map;
 use super::tree::Tree;
-use super::{cut, mismatch};
+use super::{cores_for_rows, cut, mismatch};
 
 /// From each source's values to each target's sums.
 pub(crate) fn combine(
@@ -60,10 +60,13 @@ pub(super) fn sums_for(
     with_addend!(dtype, T => {
         let sources = &Vec::from_iter(sources.iter().map(Tensor::values::<T>))[..];
         let term = |[source, position]: [u32; 2]| &sources[source as usize][position as usize * width..];
-        sum_mentions(map, ids, leaves, width, term, sums.values_mut::<T>())
+        sum_mentions(map, ids, leaves, width, term, sums.values_mut::<T>())?
     });
     Ok(sums)
 }
+
+/// Threads that share the sums of a route each take terms with about this many elements at a time.
+const PIECE_ELEMENTS: usize = 256 << 10;
 
 /// Fills `sums` with a row of `width` elements for each of these distinct `ids`. The row of a mention is the start of its `term`.
 pub(super) fn sum_mentions<'a, T: Addend>(
@@ -71,10 +74,40 @@ pub(super) fn sum_mentions<'a, T: Addend>(
     ids: Range<usize>,
     leaves: &[u32],
     width: usize,
+    term: impl Fn([u32; 2]) -> &'a [T] + Copy + Sync,
+    mut sums: &mut [T],
+) -> Result<()> {
+    let mut starts = &map.starts[ids.start..=ids.end];
+    let cores = cores_for_rows((starts[ids.len()] - starts[0]) as usize, width);
+    if cores.threads() == 1 {
+        sum_some(starts, map.mentions, leaves, width, term, sums);
+        return Ok(());
+    }
+    // A few ids have most of the mentions, so those are what is divided evenly.
+    let pieces = std::iter::from_fn(|| {
+        let is_within = |&end: &u32| (end - starts[0]) as usize * width < PIECE_ELEMENTS;
+        let count = starts[..starts.len() - 1].partition_point(is_within);
+        let piece = (&starts[..=count], sums.split_off_mut(..count * width)?);
+        starts = &starts[count..];
+        (count > 0).then_some(piece)
+    });
+    cores.share(pieces, |pieces| {
+        for (starts, sums) in pieces {
+            cancel::check();
+            sum_some(starts, map.mentions, leaves, width, term, sums);
+        }
+        Ok(())
+    })
+}
+
+fn sum_some<'a, T: Addend>(
+    starts: &[u32],
+    mentions: &[[u32; 2]],
+    leaves: &[u32],
+    width: usize,
     term: impl Fn([u32; 2]) -> &'a [T] + Copy,
     sums: &mut [T],
 ) {
-    let (starts, mentions) = (&map.starts[ids.start..=ids.end], map.mentions);
     vectorized(
         #[inline(always)]
         || match (T::DTYPE, width) {

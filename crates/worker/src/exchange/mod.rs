@@ -20,10 +20,18 @@ pub(crate) use products::sum_of_products;
 pub(crate) use route::{find, reroute, route, route_to_owners};
 pub(crate) use rows::{collect, concat, deal, divide, divide_by};
 use stepwise_program::Routing;
+use stepwise_tensor::idle_cores::Borrowed;
 use stepwise_tensor::kernels::home_of;
 use stepwise_tensor::{NO_ROW, Result, Tensor, TensorError};
 pub(crate) use stitch::{stitch, stitch_one};
 pub(crate) use tree::tree_sum;
+
+/// The idle cores that are worth borrowing to add so many rows. A busy table's task is often the last at work.
+fn cores_for_rows(rows: usize, width: usize) -> Borrowed {
+    /// What adding one element of a cold row costs, in multiply-adds.
+    const ELEMENT_COST: usize = 8;
+    Borrowed::for_effort(rows.saturating_mul(width).saturating_mul(ELEMENT_COST))
+}
 
 fn mismatch(message: impl Into<String>) -> TensorError {
     TensorError::Mismatch(message.into())

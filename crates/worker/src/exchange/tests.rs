@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use stepwise_graph::Sharding;
-use stepwise_program::OwnerRouting;
-use stepwise_tensor::NO_ROW;
+use stepwise_graph::ops::Reduce;
+use stepwise_program::{Bags, OwnerRouting, Pooling};
+use stepwise_tensor::kernels::ReduceOp;
+use stepwise_tensor::kernels::random::Stream;
+use stepwise_tensor::{DType, NO_ROW};
 
 use super::*;
 
@@ -58,4 +61,42 @@ proptest! {
         let (near, targets) = (OwnerRouting { owners: 4, stride: 2, targets: 2 }, routed[1..].iter().cloned().chain(marks));
         check(&reroute(&routing, near, &routed[0], &Vec::from_iter(targets)).unwrap(), &sources, width);
     }
+}
+
+#[test]
+fn bags_and_sums_keep_their_bits_on_borrowed_cores() {
+    let routing = Routing {
+        sharding: Sharding::even(5000, 2),
+        target_of_shard: vec![0, 1],
+        targets: 2,
+        by_key: false,
+        takes_slots: false,
+    };
+    // Half of the ids are one, which is more than a piece.
+    let id = |at: i64| if at % 2 == 0 { 17 } else { at * at % 4999 };
+    let ids = [1, 7, 11].map(|step| Vec::from_iter((0..7000).map(|at| id(at * step))));
+    let routed = route(&routing, &ids.map(|ids| Tensor::from_slice(&[100, 70], &ids).unwrap())).unwrap();
+    let random = |seed: u64, shape: &[usize]| {
+        let mut x = Tensor::scratch(DType::F32, shape).unwrap();
+        Stream::new(seed).fill_uniform(&mut x, 0, -1.0, 1.0).unwrap();
+        x
+    };
+    let rows = [1, 2].map(|target| random(target as u64, &[routed[target].len(), 48]));
+    let gradients = [3, 4, 5].map(|seed| random(seed, &[100, 70, 48]));
+    let pooling = Pooling {
+        sources: 0..3,
+        bags: Bags { is_ragged: false, is_weighted: false, undoes_broadcast: false },
+        sum: Reduce { op: ReduceOp::Mean, axes: vec![1], keep_dims: false }.into(),
+    };
+    let both = || {
+        [pool(&pooling, &routed[0], &rows), combine(&[0, 1, 2], &[48], &routed[0], &gradients)]
+            .map(Result::unwrap)
+    };
+    let (alone, (sender, helpers)) = (both(), std::sync::mpsc::channel());
+    stepwise_tensor::idle_cores::lend(Box::new(move |_| {
+        let sender = sender.clone();
+        vec![Box::new(move |job| sender.send(std::thread::spawn(move || job.run(&|| true))).unwrap())]
+    }));
+    assert!(both() == alone);
+    assert_eq!(helpers.try_iter().map(|helper| helper.join().unwrap()).count(), 2);
 }

@@ -80,7 +80,7 @@ fn spread_and_sum<'a>(
             #[inline(always)]
             |mention| term(finders, width, mention),
             sums.values_mut(),
-        );
+        )?;
         return Ok(sums);
     };
     // A source's terms are scaled and summed first, and then the sources along the tree.

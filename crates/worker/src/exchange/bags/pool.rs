@@ -12,7 +12,7 @@ use stepwise_tensor::{DType, Result, Shape, Tensor, prefetch, prefetch_output, r
 
 use super::{Source, segments, spans};
 use crate::exchange::map::Map;
-use crate::exchange::{alike_rows, mismatch, stitch_one};
+use crate::exchange::{alike_rows, cores_for_rows, mismatch, stitch_one};
 
 /// From each target's rows to the sums of some sources' bags.
 pub(crate) fn pool(pooling: &Pooling, map: &Tensor, inputs: &[Tensor]) -> Result<Vec<Tensor>> {
@@ -26,25 +26,70 @@ pub(crate) fn pool(pooling: &Pooling, map: &Tensor, inputs: &[Tensor]) -> Result
     let floats = targets.iter().chain(&zeroes).map(Tensor::values::<f32>);
     let floats: Option<SmallVec<[_; 64]>> = (first.dtype() == DType::F32).then(|| floats.collect());
     let sources = Source::each_in(inputs, pooling.bags, pooling.sources.len());
-    let pool = |((index, ids), source): ((u32, Shape), Source)| {
-        if let Some(targets) = &floats {
-            let (picks, width) = (map.picks_of(index as usize), first.row_shape().iter().product());
-            let rows = Rows { targets, picks, weights: source.weights.map(Tensor::values), width };
-            if let Some(sums) = rows.pool(&pooling.sum, source, &ids, first.row_shape())? {
-                return Ok(sums);
-            }
+    let width = first.row_shape().iter().product();
+    // Room is made for the usual sources' sums, and then all are filled at once.
+    let begin = |((index, ids), source): ((u32, Shape), _)| {
+        if let Some(targets) = &floats
+            && let Some((sums, bags)) = room_for(&pooling.sum, source, &ids, first.row_shape())?
+        {
+            let (picks, weights) = (map.picks_of(index as usize), source.weights.map(Tensor::values));
+            return Ok((sums, Some((Rows { targets, picks, weights, width }, bags))));
         }
         let rows = source.weigh(stitch_one(index, whole, targets)?)?;
         let inputs = [rows].into_iter().chain(source.runs.map(segments).transpose()?);
-        Ok(pooling.sum.eval(&mut Vec::from_iter(inputs.chain(source.rest.iter().cloned())))?.swap_remove(0))
+        let sums = pooling.sum.eval(&mut Vec::from_iter(inputs.chain(source.rest.iter().cloned())))?;
+        Ok((sums.into_iter().next().expect("a sum has an output"), None))
     };
-    pooling
-        .sources
-        .clone()
-        .zip(map.shapes().skip(pooling.sources.start as usize))
-        .zip(sources)
-        .map(pool)
-        .collect()
+    let shapes = pooling.sources.clone().zip(map.shapes().skip(pooling.sources.start as usize));
+    let mut all = shapes.zip(sources).map(begin).collect::<Result<Vec<_>>>()?;
+    let count = all.iter().filter_map(|(_, left)| left.map(|(rows, _)| rows.picks.len())).sum();
+    let unfilled = all.iter_mut().filter_map(|(sums, left)| Some(((*left)?, sums.values_mut())));
+    cores_for_rows(count, width).share(unfilled, |unfilled| {
+        for ((rows, bags), sums) in unfilled {
+            rows.fill(sums, bags)?;
+        }
+        Ok(())
+    })?;
+    let finish = |(mut sums, left): (Tensor, _)| match (&pooling.sum, left) {
+        (Pure::Reduce(Reduce { op: ReduceOp::Mean, .. }), Some((_, Lengths::Even(length)))) => {
+            kernels::binary(BinaryOp::Div, &mut sums, &mut Tensor::scalar(length as f32))
+        }
+        _ => Ok(sums),
+    };
+    all.into_iter().map(finish).collect()
+}
+
+/// How one source's ids are divided into bags.
+#[derive(Clone, Copy)]
+enum Lengths<'a> {
+    Runs(&'a Tensor),
+    Even(usize),
+}
+
+/// Room for what `sum` gives for one source, unless the inputs are unusual.
+fn room_for<'a>(
+    sum: &Pure,
+    source: Source<'a>,
+    ids: &[usize],
+    row: &[usize],
+) -> Result<Option<(Tensor, Lengths<'a>)>> {
+    match (sum, source.runs, ids.split_last()) {
+        (_, Some(runs), _) => {
+            let Some(bags) = source.segments_of(sum).filter(|&bags| source.fits(ids, bags)) else {
+                return Ok(None);
+            };
+            let shape = Shape::from_iter([bags].iter().chain(row).copied());
+            Ok(Some((Tensor::zeros(DType::F32, &shape)?, Lengths::Runs(runs))))
+        }
+        // A sum of single numbers is taken in lanes, and one of a single row leaves its NaNs as they are.
+        (Pure::Reduce(Reduce { keep_dims, .. }), None, Some((&length, bags)))
+            if row.iter().product::<usize>() > 1 && length > 1 && source.fits(ids, 0) =>
+        {
+            let shape = Shape::from_iter(bags.iter().chain(keep_dims.then_some(&1)).chain(row).copied());
+            Ok(Some((Tensor::scratch(DType::F32, &shape)?, Lengths::Even(length))))
+        }
+        _ => Ok(None),
+    }
 }
 
 /// About how many bytes [`pool`] passes over.
@@ -68,48 +113,28 @@ struct Rows<'a> {
 }
 
 impl Rows<'_> {
-    /// What `sum` gives for these rows, unless the inputs are unusual.
-    fn pool(&self, sum: &Pure, source: Source, ids: &[usize], row: &[usize]) -> Result<Option<Tensor>> {
-        let width = self.width;
-        match (sum, source.runs, ids.split_last()) {
-            (_, Some(runs), _) => {
-                let Some(bags) = source.segments_of(sum).filter(|&bags| source.fits(ids, bags)) else {
-                    return Ok(None);
-                };
-                let mut sums =
-                    Tensor::zeros(DType::F32, &Shape::from_iter([bags].iter().chain(row).copied()))?;
-                let out = sums.values_mut::<f32>();
-                vectorized(
-                    #[inline(always)]
-                    || {
-                        let mut covered = Counter::default();
-                        for (bag, span) in spans(runs) {
-                            self.add(&mut out[bag as usize * width..][..width], span, &mut covered);
-                        }
-                    },
-                );
-                Ok(Some(sums))
-            }
-            // A sum of single numbers is taken in lanes, and one of a single row leaves its NaNs as they are.
-            (Pure::Reduce(Reduce { op, keep_dims, .. }), None, Some((&length, bags)))
-                if width > 1 && length > 1 && source.fits(ids, 0) =>
-            {
-                let shape = Shape::from_iter(bags.iter().chain(keep_dims.then_some(&1)).chain(row).copied());
-                let mut sums = Tensor::scratch(DType::F32, &shape)?;
+    /// Writes the sum of each bag, into the room from [`room_for`].
+    fn fill(&self, sums: &mut [f32], bags: Lengths) -> Result<()> {
+        let (width, mut covered) = (self.width, Counter::default());
+        match bags {
+            Lengths::Runs(runs) => vectorized(
+                #[inline(always)]
+                || {
+                    for (bag, span) in spans(runs) {
+                        self.add(&mut sums[bag as usize * width..][..width], span, &mut covered);
+                    }
+                },
+            ),
+            Lengths::Even(length) => {
                 let levels = Pairwise::ROWS.split(length).map_or(0, |_| length.ilog2() as usize);
-                let (mut partials, mut covered) =
-                    (Tensor::scratch(DType::F32, &[levels, width])?, Counter::default());
+                let mut partials = Tensor::scratch(DType::F32, &[levels, width])?;
                 let partials = partials.values_mut();
-                for (bag, out) in sums.values_mut().chunks_exact_mut(width).enumerate() {
+                for (bag, out) in sums.chunks_exact_mut(width).enumerate() {
                     self.sum_pairwise(out, bag * length..(bag + 1) * length, partials, &mut covered);
                 }
-                if *op == ReduceOp::Mean {
-                    sums = kernels::binary(BinaryOp::Div, &mut sums, &mut Tensor::scalar(length as f32))?;
-                }
-                Ok(Some(sums))
             }
-            _ => Ok(None),
         }
+        Ok(())
     }
 
     /// `partials` has room for a row at each level of the tree.
