@@ -44,7 +44,6 @@ pub(crate) struct Flow<'a> {
     layouts: Vec<Layout>,
     distributions: FxHashMap<NodeId, Distribution>,
     in_transit: Vec<bool>,
-    sliced_factors: FxHashMap<NodeId, narrow::Part>,
     /// For each variable, whether its next version takes long enough to hold the next step up.
     pub late_variables: Vec<bool>,
     /// How many steps can be on the chain at once.
@@ -70,7 +69,6 @@ impl<'a> Flow<'a> {
             layouts: Vec::new(),
             distributions: FxHashMap::default(),
             in_transit: vec![false; step.graph.nodes().len()],
-            sliced_factors: FxHashMap::default(),
             late_variables: Vec::new(),
             overlap: 1,
             bags: Baggings::default(),
@@ -81,7 +79,6 @@ impl<'a> Flow<'a> {
         flow.seconds = flow.nodes.iter().zip(0..).map(|(_, id)| flow.estimate_seconds(NodeId(id))).collect();
         flow.sink_into_replicas();
         flow.choose_layouts();
-        flow.split_products();
         flow.find_bags();
         flow.in_transit = flow.find_operations_in_transit();
         flow.late_variables = flow.find_late_variables();

@@ -202,15 +202,8 @@ impl Lowering<'_> {
             |value| if share == 1 { self.size(value) } else { Size::of(flow.bytes(value) / share as u64) };
         let sizes: Vec<Size> = flow.outputs(id).map(size).collect();
         let piece = |(index, place): (usize, Place)| {
-            let mut inputs: Wires =
+            let inputs: Wires =
                 flow.node(id).inputs.iter().map(|&input| self.operand(input, index, place)).collect();
-            if let Some(part) = flow.sliced_factor(id) {
-                let factor = flow.node(id).inputs[part.side];
-                let row_bytes = flow.bytes(factor) / flow.shape(factor)[0] as u64;
-                let size = Size::of(row_bytes * flow.shape(id.into())[part.side] as u64);
-                let slice = self.work(Action::Compute(part.rows.clone().into()), place, [inputs[part.side]]);
-                inputs[part.side] = self.push(slice, [size], false)[0];
-            }
             let mut work = self.work(Action::Compute(pure.clone()), place, inputs);
             work.seconds = flow.seconds(id) / share as f64;
             self.push(work, sizes.iter().copied(), is_wide)

@@ -143,29 +143,6 @@ fn a_constant_that_fails_to_fold_fails_in_the_step() {
 }
 
 #[test]
-fn each_wide_slice_of_a_long_product_is_a_product_of_its_own() {
-    let placers = [Placer::Cost, Placer::RoundRobin, Placer::Random(1)];
-    for (case, placer) in (0..64).zip(placers.into_iter().cycle()) {
-        let [transpose_a, transpose_b, is_of_columns, is_square, is_thin, overlaps] =
-            [1, 2, 4, 8, 16, 32].map(|bit| case & bit != 0);
-        let mut s = Sketch::default();
-        let [a, b] = ["a", "b"].map(|name| s.variable(name, &[150, 150], 1)).map(|variable| s.read(variable));
-        let product = s.op(Matmul { transpose_a, transpose_b }, &[a, if is_square { a } else { b }]);
-        let cut = if is_thin { 5 } else { 37 };
-        let parts = [(None, Some(cut + i64::from(overlaps))), (Some(cut), None)].map(|(start, stop)| {
-            s.op(Slice { axis: is_of_columns.into(), start, stop, step: 1 }, &[product])
-        });
-        let step = s.step(&parts);
-        let (plan, homes) = plan_with(&step, &cluster(2, 3, 2), placer, &Costs::default()).unwrap();
-        Runner::new(&step, &plan, &homes, Interpreter::new()).run(&[vec![]]);
-        let products =
-            instructions(&plan).filter(|(_, x)| matches!(x.action, Action::Compute(Pure::Matmul(_))));
-        let is_split = !is_thin && !overlaps && if is_of_columns { transpose_b } else { !transpose_a };
-        assert_eq!(products.count(), 1 + usize::from(is_split), "{case}");
-    }
-}
-
-#[test]
 fn only_the_wanted_rows_or_columns_of_a_product_are_made() {
     for case in 0..16 {
         let [transpose_a, transpose_b, is_of_columns, is_square] = [1, 2, 4, 8].map(|bit| case & bit != 0);
