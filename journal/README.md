@@ -97,7 +97,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Patching for new holders, and what still grows in planning](patching-holders.md)
 - [Relaying heartbeats](relaying-heartbeats.md)
 - [4,800 tasks on 150 machines, with owners](owners-at-scale.md)
-- [Overlapping delayed steps](overlapping-delayed-steps.md)
+- [Overlapping delayed steps](overlapping-delayed-steps.md), and [weights that follow their operations, with their state](weights-and-their-state.md)
 - [Even relays, and fewer and steadier machines](fewer-and-steadier-machines.md)
 - [Relays that stay put, and the shape of a plan for 1,000 machines](relays-that-stay-put.md)
 - [One policy for stragglers](one-straggler-policy.md)

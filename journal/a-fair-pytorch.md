@@ -42,3 +42,6 @@ These are seconds to the first result with ragged bags, on a core each of a busy
 | 100 | 27.9, 28.5 | 14.4, 19.2, 21.4 |
 
 The join was about 2 s of that gain. Switching off the tracer's `tensor_meta` gained 8% in one run, which is not worth a patch of a private function. Switching off the cache of fake tensors gained nothing.
+
+A later profile of 100 tables had no peak: half is the exporter's first trace, a third its decompositions, and much of both is SymPy's reasoning about 200 lengths. On a busy Zen 5, loading took 16 to 18 s of processor time.
+A larger cache for SymPy (16.6 s), leaving out its test of monotonic signs (16.2) and declaring at the start that all features have one batch size (20) gained nothing. Compiling and running the step take 0.4 s.

@@ -13,8 +13,8 @@ pending gradients had to be state that commits, saves, rolls back, moves and for
 
 A warm-up by `where` would make the weights wait for the fresh gradient for ever. `Choose` is `where` for whole tensors, and a worker waits only for the input that it takes.
 
-A table by key marks the rows that it trains. To the planner that seemed to need their gradient, though it needs only their ids. It still finds no overlap behind a tower of two or three
-operations, because it counts each of the optimizer's as a hop and takes those for the longest path. Counting none for operations on listed rows should mend that, and is untried.
+A table by key marks the rows that it trains. To the planner that seemed to need their gradient, though it needs only their ids. It also found no overlap behind a tower of two or three
+operations, which [has since been mended](weights-and-their-state.md#shallow-towers).
 
 ## A table's pending rows
 
