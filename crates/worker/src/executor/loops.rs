@@ -3,6 +3,8 @@
 //! Loops run in slices, in turn with each other and with everything else, so that one that never ends holds up no other
 //! step. Long kernels go to the [`background`](super::background). A new epoch drops either like any other work.
 
+use std::collections::VecDeque;
+
 use stepwise_graph::UpdateKind;
 use stepwise_graph::ops::{Execution, Outputs, Progress};
 use stepwise_program::{Action, Instruction};
@@ -25,6 +27,8 @@ pub(super) struct Unfinished {
     pub work: Work,
     /// If its step is being traced: the trace, the bytes of its inputs, and when it began.
     pub traced: Option<(TraceId, usize, i64)>,
+    /// Whether it gave its last turn to an earlier step.
+    pub gave_way: bool,
 }
 
 pub(super) enum Work {
@@ -78,9 +82,10 @@ impl Unfinished {
 }
 
 impl Executor {
-    /// Runs a slice of the instruction that has waited longest.
+    /// Runs a slice of the instruction whose turn it is.
     pub(super) fn advance_loop(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
-        let Some(mut turn) = self.loops.pop_front() else { return };
+        let workspace_of = |run_id| self.runs.get(run_id).map(|run| run.key.workspace);
+        let Some(mut turn) = take_next(&mut self.loops, workspace_of) else { return };
         let run = self.runs.get(turn.run_id).expect("a loop ends with its run");
         let table = &run.table;
         let instruction = &table.instructions[turn.instruction as usize];
@@ -164,10 +169,57 @@ impl Executor {
     }
 }
 
+/// The instruction that has waited longest, unless it gives its turn to the earliest step of its workspace, as it does every other time.
+///
+/// Later steps may have to wait for that one, so however many there are, it keeps over half of their turns. Other workspaces lose none.
+fn take_next<W: PartialEq>(
+    loops: &mut VecDeque<Unfinished>,
+    workspace_of: impl Fn(RunId) -> W,
+) -> Option<Unfinished> {
+    let first = loops.front()?;
+    let is_earlier = |other: &Unfinished| {
+        !first.gave_way
+            && other.run_id < first.run_id
+            && workspace_of(other.run_id) == workspace_of(first.run_id)
+    };
+    let earliest =
+        (1..loops.len()).filter(|&place| is_earlier(&loops[place])).min_by_key(|&place| loops[place].run_id);
+    loops[0].gave_way = earliest.is_some();
+    loops.swap(0, earliest.unwrap_or(0));
+    loops.pop_front()
+}
+
 fn shard_gone(instruction: &Instruction) -> Failure {
     transient(instruction, "its shard left the task while it ran")
 }
 
 fn transient(instruction: &Instruction, message: &str) -> Failure {
     Failure { is_transient: true, ..Failure::new(instruction.node, message) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_earliest_step_keeps_half_of_its_workspaces_turns_and_starves_nobody() {
+        for steps in 2..16 {
+            // The last step is another workspace's.
+            let endless = |run_id| Unfinished {
+                run_id,
+                instruction: 0,
+                work: Work::Kernel(Vec::new()),
+                traced: None,
+                gave_way: false,
+            };
+            let (mut loops, mut turns) = ((0..=steps).map(endless).collect(), vec![0; steps as usize + 1]);
+            for _ in 0..1000 * (steps + 1) {
+                let turn = take_next(&mut loops, |run_id| run_id == steps).unwrap();
+                turns[turn.run_id as usize] += 1;
+                loops.push_back(turn);
+            }
+            assert_eq!(turns.pop(), Some(1000), "{steps}");
+            assert!(turns[0] >= 495 * steps && turns.iter().all(|&count| count >= 250), "{turns:?}");
+        }
+    }
 }

@@ -173,9 +173,13 @@ impl Turn<'_> {
                         self.run.record(index, traced, self.recorder);
                     }
                 }
-                Started::Deferred(work) => {
-                    self.loops.push_back(Unfinished { run_id: self.run_id, instruction: index, work, traced })
-                }
+                Started::Deferred(work) => self.loops.push_back(Unfinished {
+                    run_id: self.run_id,
+                    instruction: index,
+                    work,
+                    traced,
+                    gave_way: false,
+                }),
                 Started::Asked => {}
             }
         }
