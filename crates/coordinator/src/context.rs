@@ -10,6 +10,7 @@ use stepwise_ledger::change::{Change, Edit};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::{Chore, ChoreOrder, Command};
+use stepwise_protocol::hedging::{LateCalls, SMALL_WRITE_BYTES};
 use stepwise_protocol::{ChangeCount, ChoreId, PlanId, ShardId, StreamId, VariableId, Version, WorkspaceId};
 
 use crate::cluster::delays::Delays;
@@ -21,7 +22,7 @@ use crate::cluster::shard_bytes::ShardBytes;
 use crate::durability::{Audit, Fence, Gate, Leases};
 use crate::health::Health;
 use crate::io::{Effect, StoreCallId};
-use crate::late_calls::LateCalls;
+use crate::late_calls::may_be_repeated;
 use crate::outbox::Outbox;
 use crate::parcels::Parcels;
 use crate::settings::{Leadership, Settings};
@@ -61,7 +62,7 @@ pub(super) struct Context {
     pub chores: BTreeMap<ChoreId, WorkspaceId>,
     pub installs: BTreeMap<PlanId, WorkspaceId>,
     pub store_calls: BTreeMap<StoreCallId, Option<WorkspaceId>>,
-    pub late_calls: LateCalls,
+    pub late_calls: LateCalls<StoreCallId, StoreCall>,
     pub parcels: Parcels,
     /// How many installed plans use each task.
     pub plans_on: BTreeMap<TaskId, u32>,
@@ -237,7 +238,7 @@ impl Context {
         id
     }
 
-    /// The same for a read, which is made again if it `is_small` and late.
+    /// The same for a call that may be repeated, such as a read. It is made again if it `is_small` and late.
     pub fn read_store(
         &mut self,
         workspace: Option<WorkspaceId>,
@@ -246,6 +247,7 @@ impl Context {
     ) -> StoreCallId {
         let id = self.store(workspace, call.clone());
         if is_small {
+            assert!(may_be_repeated(&call), "this call cannot be repeated");
             self.late_calls.watch(id, call, self.now);
         }
         id
@@ -258,14 +260,14 @@ impl Context {
         path: String,
         bytes: Vec<u8>,
     ) -> StoreCallId {
-        if bytes.len() > crate::late_calls::SMALL_WRITE_BYTES {
+        if bytes.len() > SMALL_WRITE_BYTES {
             return self.store(workspace, StoreCall::Create(path, bytes));
         }
         self.read_store(workspace, StoreCall::Create(path, bytes), true)
     }
 
     pub fn repeat_late_calls(&mut self) {
-        let fresh_id = || {
+        let fresh_id = |_| {
             self.last_id += 1;
             StoreCallId(self.last_id)
         };

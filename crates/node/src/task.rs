@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::local::{BusyCores, Channel, Layout, RegionPool, Segment, TaskSignals};
 use stepwise_trace::lag::RecentDelays;
-use stepwise_worker::{FromTask, PartId, Task, TaskOutput, ToTask};
+use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
 
 use super::affinity::WakeCore;
 use super::data::DataReader;
@@ -253,6 +253,7 @@ impl TaskProcess {
         if has_entered {
             self.store.keep_reading_only(|id| self.task.awaits_part(id));
         }
+        self.task.repeat_late_writes();
         self.data.advance(&mut self.task);
         self.store.resume()
     }
@@ -261,7 +262,8 @@ impl TaskProcess {
     fn wait(&mut self) {
         // Asking also tells the pace that steps are running, or that a save is over.
         let rest = Some(self.rest()).filter(|_| self.task.has_chores());
-        let delays = [rest, self.bulk_delay(), self.slow_read_delay(), self.store.delay()];
+        let delays =
+            [rest, self.bulk_delay(), self.slow_read_delay(), self.store.delay(), self.task.repeat_delay()];
         let timeout = delays.into_iter().flatten().min();
         if timeout == Some(Duration::ZERO) {
             return self.signals.finish();
@@ -321,10 +323,7 @@ impl TaskProcess {
             TaskOutput::ShareStore(share) => self.store.share(share),
             TaskOutput::WritePart(id, name, piece) => {
                 self.store.set_write_rate(self.pace.write_rate());
-                self.store.write((id, name, piece), |id| match id {
-                    PartId::Job { job, .. } => self.task.tenant_of_job(job),
-                    _ => unreachable!("only jobs write"),
-                })?
+                self.store.write((id, name, piece), |id| self.task.tenant_of_job(id.job()?))?
             }
             TaskOutput::ReadFile(job, read, folder) => {
                 self.store.read_file((job, self.task.tenant_of_job(job)), read, folder, self.data.roots())?

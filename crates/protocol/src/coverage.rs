@@ -66,6 +66,10 @@ pub enum Probe {
     LayersMerged,
     /// Lists of parts went into an index, for manifests to refer to.
     IndexWritten,
+    /// A task wrote a late part again.
+    PartWrittenAgain,
+    /// A save that added nothing went by the check of one ahead of it.
+    SaveSharedCheck,
     /// A fork took a variable's parts as they are.
     ForkLinkedParts,
     /// The simulator compared a delta that changes something with the full export.

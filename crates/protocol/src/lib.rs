@@ -4,6 +4,7 @@ pub mod client;
 pub mod control;
 pub mod coverage;
 pub mod deadline;
+pub mod hedging;
 mod ids;
 pub mod keeps;
 pub mod limits;

@@ -285,6 +285,9 @@ fn a_store_that_is_put_back_from_a_backup_is_mended() {
 fn calls_end_in_time_while_the_store_is_unwell_on_and_off() {
     let summary = kept_promises(FlakyStores.cases(0..100));
     assert!(summary.faults > 1_000 && summary.longest_wait.as_secs() >= 25, "{summary:?}");
+    for probe in [Probe::PartWrittenAgain, Probe::SaveSharedCheck] {
+        assert_reached(&summary, probe);
+    }
 }
 
 #[test]

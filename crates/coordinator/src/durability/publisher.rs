@@ -18,6 +18,7 @@ use super::replies::gate::{self, Awaited};
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::StoreCallId;
+use crate::late_calls::SMALL_INDEX_PARTS;
 use crate::store_jobs::{StoreCall, StoreJob, StoreOutput};
 use crate::wait::{BULK_BYTES, UNREPORTED};
 
@@ -326,7 +327,8 @@ impl Publisher {
                 manifest::index_path(&cx.metadata(self.id).folder, serial),
                 lists.clone(),
             );
-            Writing::Index(cx.store(Some(self.id), StoreCall::Job(job)), serial, lists)
+            let call = cx.read_store(Some(self.id), StoreCall::Job(job), count <= SMALL_INDEX_PARTS);
+            Writing::Index(call, serial, lists)
         })
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::saving::{Cut, Saving};
+use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::SessionId;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Ticket, VariableId, Version};
@@ -22,7 +23,7 @@ use crate::store_jobs::{Needs, StoreOutput};
 use crate::wait::Patience;
 
 /// Once a save has waited this long for those ahead of it, one checkpoint serves it and all those behind it.
-const LONG_WAIT: Duration = Duration::from_secs(10);
+const LONG_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub enum Purpose {
@@ -59,8 +60,21 @@ pub(super) struct Save {
     pub repairs: u32,
     /// The audit of the manifests that was asked for when it last asked for a listing.
     pub audit: u64,
+    pub shared_check: SharedCheck,
     /// What its earlier stages wrote, if it is a full save.
     pub earlier_bytes: u64,
+}
+
+/// What a waiting save has learnt from the checks of those ahead of it.
+///
+/// Rule: a save goes by another's check only if that was asked for after the save was, and the save adds nothing to what it found whole.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum SharedCheck {
+    None,
+    /// Every check that ends from now on was asked for after this save.
+    Due,
+    /// One of those has found this checkpoint whole.
+    Passed(Serial),
 }
 
 #[derive(Debug)]
@@ -81,6 +95,8 @@ pub(super) enum Listing {
     Asked(StoreCallId, Arc<Needs>),
     /// With the paths that are missing.
     Heard(Vec<String>),
+    /// That of a save ahead of it will do.
+    Shared,
 }
 
 #[derive(Debug)]
@@ -112,6 +128,7 @@ impl Save {
             began_at: now,
             repairs: 0,
             audit: 0,
+            shared_check: SharedCheck::None,
             earlier_bytes: 0,
         }
     }
@@ -179,9 +196,17 @@ impl Saves {
 
     /// Gives the waiting saves the latest of their cuts, if the first has waited long and has not begun. The others then find
     /// nothing left to write. Otherwise saves that are asked for faster than they are written would fail on a store that is well.
-    pub(super) fn catch_up(&mut self, now: Duration) {
+    ///
+    /// Rule: a save that has nothing left to write keeps its cut, or each of those others would be moved on again when its turn came.
+    pub(super) fn catch_up(&mut self, metadata: &Metadata, now: Duration) {
         let is_late = |save: &Save| matches!(save.stage, Stage::Waiting) && now - save.asked_at >= LONG_WAIT;
-        if !self.queue.front().is_some_and(is_late) {
+        let is_written = |save: &Save| {
+            save.cut
+                .versions
+                .iter()
+                .all(|(id, version)| metadata.catalog.get(id).is_some_and(|it| it.saved == *version))
+        };
+        if !self.queue.front().is_some_and(|first| is_late(first) && !is_written(first)) {
             return;
         }
         let count = self.queue.iter().take_while(|save| !matches!(save.purpose, Purpose::Reshard(_))).count();
@@ -190,6 +215,18 @@ impl Saves {
             let latest = self.queue[count - 1].cut.clone();
             self.queue.range_mut(..count - 1).for_each(|save| save.cut = latest.clone());
         }
+    }
+
+    /// The first save is about to ask the store for what it needs.
+    pub(super) fn note_check_asked(&mut self) {
+        let waiting = self.queue.iter_mut().skip(1).filter(|save| save.shared_check == SharedCheck::None);
+        waiting.for_each(|save| save.shared_check = SharedCheck::Due);
+    }
+
+    /// The first save's own check has passed, and has shown this checkpoint to be whole.
+    pub(super) fn note_check_passed(&mut self, checkpoint: Serial) {
+        let waiting = self.queue.iter_mut().skip(1).filter(|save| save.shared_check != SharedCheck::None);
+        waiting.for_each(|save| save.shared_check = SharedCheck::Passed(checkpoint));
     }
 
     pub fn awaits_store(&self, call: StoreCallId) -> bool {

@@ -11,6 +11,7 @@ use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::saving::{Cut, SavingEdit};
+use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
 use stepwise_protocol::Ticket;
 use stepwise_protocol::client::{Checkpoint, Error, Reply, SaveProgress, SessionId};
@@ -19,7 +20,7 @@ use stepwise_protocol::coverage::Probe;
 use super::keeps::{self, Keeping};
 use super::repairs::keep_dropped_variables;
 use super::save_orders::{self, Demand, Orders};
-use super::save_queue::{Listing, Purpose, Save, Stage};
+use super::save_queue::{Listing, Purpose, Save, SharedCheck, Stage};
 use super::store_watch::StoreWatch;
 use super::{Snapshots, save_checks};
 use crate::context::Context;
@@ -122,7 +123,7 @@ impl Snapshots {
     ) -> Option<WrittenReshard> {
         loop {
             self.saves.skip_orphans(&is_connected);
-            self.saves.catch_up(cx.now);
+            self.saves.catch_up(cx.metadata(self.id), cx.now);
             let outcome = match self.write_and_check(cx, shards, durability, present)? {
                 Ok(written) => match self.conclude(cx, durability, &written) {
                     Conclusion::Saved(checkpoint) => Ok(Reply::Saved(checkpoint)),
@@ -268,7 +269,16 @@ impl Snapshots {
                             let cut = &self.saves.queue[0].cut;
                             let written =
                                 save_orders::checkpoint(cx.metadata(self.id), serial, cut, shard_chores);
-                            Stage::Checking(Arc::new(written), Listing::Due)
+                            let same = same_base(cx.metadata(self.id), &written);
+                            let shared = same.map(|base| SharedCheck::Passed(base.serial));
+                            let Save { purpose, shared_check, .. } = &self.saves.queue[0];
+                            let is_shared =
+                                matches!(purpose, Purpose::Checkpoint) && shared == Some(*shared_check);
+                            let listing = match Probe::SaveSharedCheck.hit_if(is_shared) {
+                                true => Listing::Shared,
+                                false => Listing::Due,
+                            };
+                            Stage::Checking(Arc::new(written), listing)
                         }
                         Err(error) => return Some(Err(error)),
                     }
@@ -276,6 +286,7 @@ impl Snapshots {
                 Stage::Checking(written, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
                     save.audit = cx.audit.request();
                     *listing = save_checks::look_for_needs(cx, self.id, durability, written);
+                    self.saves.note_check_asked();
                     return None;
                 }
                 Stage::Checking(_, Listing::Due | Listing::Asked(..)) => return None,
@@ -285,13 +296,29 @@ impl Snapshots {
                     }
                     return None;
                 }
-                Stage::Checking(written, Listing::Heard(missing)) => {
-                    let (written, missing) = (written.clone(), std::mem::take(missing));
+                Stage::Checking(written, listing) => {
+                    let written = written.clone();
+                    let heard = if let Listing::Heard(missing) = listing {
+                        Some(std::mem::take(missing))
+                    } else {
+                        None
+                    };
                     // A reshard gives up the old shards on the strength of its save, so it takes no second chance.
                     let is_last_try =
                         save.repairs == MOST_REPAIRS || matches!(save.purpose, Purpose::Reshard(_));
-                    match save_checks::find_flaw(cx, self.id, durability, &written, &missing) {
+                    match save_checks::find_flaw(
+                        cx,
+                        self.id,
+                        durability,
+                        &written,
+                        heard.as_deref().unwrap_or_default(),
+                    ) {
                         None => match self.check_checkpoint(cx, durability, &written) {
+                            Ok(()) if heard.is_some() => {
+                                let whole = same_base(cx.metadata(self.id), &written).unwrap_or(&written);
+                                self.saves.note_check_passed(whole.serial);
+                                Stage::Checked(written)
+                            }
                             Ok(()) => Stage::Checked(written),
                             Err(error) => return Some(Err(error)),
                         },
@@ -399,11 +426,8 @@ impl Snapshots {
         keeping: Option<Keeping>,
     ) -> Checkpoint {
         // Saving nothing new must not push older checkpoints out.
-        let same = cx.metadata(self.id).base().filter(|base| {
-            (base.step, base.is_interim && !written.is_interim) == (written.step, false)
-                && base.variables.keys().eq(written.variables.keys())
-                && written.variables.values().all(|saved| saved.layers.is_empty())
-        });
+        let same =
+            same_base(cx.metadata(self.id), &written).filter(|base| !base.is_interim || written.is_interim);
         let summary = cx.metadata(self.id).summary_of(same.unwrap_or(&written));
         self.saved_at = Some(cx.now);
         self.scrubber.note_checkpoint(cx.now);
@@ -428,4 +452,13 @@ impl Snapshots {
         }
         keeping.map_or(summary, |keeping| keeping.record(cx, self.id, durability))
     }
+}
+
+/// The base checkpoint, if a save has added nothing to it. `written` has only its own layers.
+fn same_base<'a>(metadata: &'a Metadata, written: &SavedState) -> Option<&'a SavedState> {
+    metadata.base().map(|base| &**base).filter(|base| {
+        base.step == written.step
+            && base.variables.keys().eq(written.variables.keys())
+            && written.variables.values().all(|saved| saved.layers.is_empty())
+    })
 }

@@ -45,7 +45,7 @@ fn paths(world: &World, within: &str) -> Vec<String> {
 
 #[test]
 fn one_checkpoint_serves_all_the_saves_that_have_waited_long() {
-    for (wait, expected) in [(9, [1, 2, 3, 4]), (11, [1, 4, 4, 4])] {
+    for (wait, expected) in [(1, [1, 2, 3, 4]), (3, [1, 4, 4, 4])] {
         let mut world = World::new();
         let mut client = world.client("run");
         world.saves = Some(Vec::new());
@@ -61,7 +61,7 @@ fn one_checkpoint_serves_all_the_saves_that_have_waited_long() {
         });
         assert_eq!(steps, expected);
         let written = world.chores.iter().filter(|order| matches!(order.chore, Chore::Save(_))).count();
-        assert_eq!(written, if wait < 10 { 8 } else { 4 });
+        assert_eq!(written, if wait < 2 { 8 } else { 4 });
     }
 }
 

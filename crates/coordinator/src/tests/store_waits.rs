@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Error, Reply, Request, SaveProgress, Work};
+use stepwise_protocol::client::{CallId, Checkpoint, CompiledId, Error, Reply, Request, SaveProgress, Work};
 use stepwise_protocol::control::{ChoreError, Report};
 use stepwise_protocol::timing::STEADY;
 use stepwise_tensor::Tensor;
 
 use super::old_disks::{busy, resting};
 use super::world::{Client, Outcome, PARAMETER, World, adding, seconds};
-use crate::{Input, StoreCall, TICK};
+use crate::{Input, StoreCall, StoreJob, TICK};
 
 const NO_PROGRESS: Work = Work::Store(None);
 
@@ -132,17 +132,70 @@ fn a_small_save_does_not_wait_for_one_write_that_straggles() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: small_saves_crawl_on_a_slow_store")]
-fn nor_for_a_part_of_the_save_ahead_of_it() {
+fn nor_for_an_index() {
     let (mut world, mut client) = busy();
-    let mut other = world.client("other");
-    world.saves = Some(Vec::new());
-    world.send(&mut other, Request::Save);
-    assert!(world.saves.take().is_some_and(|straggling| !straggling.is_empty()));
+    world.settings.most_inline_parts = 0;
+    world.elect();
+    world.reconnect(&mut client);
+    world.run(&mut client, "c").unwrap();
+    world.holds_call = |call| matches!(call, StoreCall::Job(StoreJob::WriteIndex(..)));
     let call = world.send(&mut client, Request::Save);
+    assert_eq!(world.held_calls.len(), 1);
+    world.holds_call = |_| false;
     world.pass(seconds(10));
     let outcome = world.reply(&client, call);
-    assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "known issue: small_saves_crawl_on_a_slow_store");
+    assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "{outcome:?}");
+}
+
+fn checkpoint_of(world: &mut World, client: &Client, call: CallId) -> Checkpoint {
+    let Ok(Reply::Saved(checkpoint)) = world.wait(client, call) else { panic!("the save failed") };
+    checkpoint
+}
+
+#[test]
+fn saves_that_share_a_checkpoint_do_not_wait_for_a_later_one() {
+    let (mut world, mut client) = busy();
+    world.saves = Some(Vec::new());
+    let mut step_and_save = |world: &mut World, key| {
+        world.run(&mut client, key).unwrap();
+        world.send(&mut client, Request::Save)
+    };
+    let calls = ["c", "d", "e"].map(|key| step_and_save(&mut world, key));
+    world.pass(seconds(10));
+    let finish_parts = |world: &mut World| {
+        let parts = world.saves.replace(Vec::new()).unwrap();
+        parts.into_iter().for_each(|(machine, order)| world.chore(machine, order));
+        world.pass(TICK);
+    };
+    finish_parts(&mut world);
+    let later = step_and_save(&mut world, "f");
+    finish_parts(&mut world);
+    let [first, second, third] = calls.map(|call| checkpoint_of(&mut world, &client, call));
+    assert!(first.step < second.step && second == third, "{first:?} {second:?} {third:?}");
+    assert_eq!(world.reply(&client, later), None);
+}
+
+/// Says how many checks of the store it takes to answer three saves of one step, of which so many are asked for before the first check.
+fn checks_for_three_saves(early: usize) -> usize {
+    let (mut world, mut client) = busy();
+    world.pass(seconds(2));
+    world.saves = Some(Vec::new());
+    world.holds_call = |call| matches!(call, StoreCall::List(folder) if folder.starts_with("workspaces/") && folder.matches('/').count() == 2);
+    let mut calls = Vec::from_iter((0..early).map(|_| world.send(&mut client, Request::Save)));
+    world.release_saves();
+    calls.extend((early..3).map(|_| world.send(&mut client, Request::Save)));
+    let mut checks = 0;
+    while !world.held_calls.is_empty() {
+        checks += world.held_calls.len();
+        world.release_calls();
+    }
+    calls.into_iter().for_each(|call| drop(checkpoint_of(&mut world, &client, call)));
+    checks
+}
+
+#[test]
+fn a_save_that_adds_nothing_goes_by_a_check_that_was_made_after_it_was_asked_for() {
+    assert_eq!([3, 2, 1].map(checks_for_three_saves), [1, 2, 2]);
 }
 
 /// A step ends a rest, on a store whose every request takes so long. Gives its outcome and how long that took.

@@ -8,6 +8,7 @@ use stepwise_data::TensorRows;
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, SaveOrder, ShardAssignment};
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::hedging::SMALL_WRITE_BYTES;
 use stepwise_protocol::{ChoreId, Epoch, Part, Piece, ShardId, Version, WorkspaceId, without_file_names};
 use stepwise_tensor::TensorError;
 
@@ -38,7 +39,7 @@ const SMALL_IMPORT_BYTES: usize = 4 << 20;
 const SLICES_A_TURN: u64 = 16;
 
 /// One request to the store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PartId {
     /// For a load, a save or an import.
     Job {
@@ -46,6 +47,13 @@ pub enum PartId {
         job: u64,
         /// Which of the job's parts it is.
         position: usize,
+    },
+    /// For a save whose write is late, and is made again.
+    Repeat {
+        /// The save's job.
+        job: u64,
+        /// Which of the task's repeats it is.
+        number: u64,
     },
     /// For a step that writes an upload.
     Upload {
@@ -61,6 +69,16 @@ pub enum PartId {
         /// How many leaders the task had lost when it was given the chore.
         resets: u64,
     },
+}
+
+impl PartId {
+    /// The load, save or import that it is for.
+    pub fn job(self) -> Option<u64> {
+        match self {
+            Self::Job { job, .. } | Self::Repeat { job, .. } => Some(job),
+            Self::Upload { .. } | Self::Verification { .. } => None,
+        }
+    }
 }
 
 enum Work {
@@ -459,7 +477,7 @@ impl Chores {
             PartId::Verification { chore, resets } if resets == self.resets => {
                 answer(&[chore], &outcome.map(|_| ChoreOutput::Verified), outputs)
             }
-            PartId::Verification { .. } | PartId::Upload { .. } => {}
+            PartId::Verification { .. } | PartId::Upload { .. } | PartId::Repeat { .. } => {}
             PartId::Job { job, position } => match self.work_of(job) {
                 Some(Work::Load(load, _)) => load.arrived(position, outcome),
                 Some(Work::Import(import)) => import.part_read(position, outcome),
@@ -470,6 +488,12 @@ impl Chores {
 
     pub(super) fn tenant_of(&self, number: u64) -> Option<u32> {
         self.jobs.iter().find(|job| job.number == number).map(|job| job.tenant)
+    }
+
+    /// Whether a write is for a save that is going on, and whose buffers are small enough to be held by copies that straggle.
+    pub(super) fn is_for_small_save(&self, id: PartId) -> bool {
+        let job = self.jobs.iter().find(|job| Some(job.number) == id.job());
+        matches!(job, Some(Job { work: Work::Save(save), .. }) if save.piece_bytes() <= SMALL_WRITE_BYTES)
     }
 
     fn work_of(&mut self, number: u64) -> Option<&mut Work> {

@@ -14,12 +14,14 @@ mod tests;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use stepwise_data::{TensorRead, TensorRows};
 use stepwise_graph::ops::Outputs;
 use stepwise_program::{Action, Instruction};
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ShardAssignment, StoreShare};
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::hedging::LateCalls;
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreIdentity, VariableId, WorkspaceId};
 use stepwise_tensor::account::Charging;
@@ -91,6 +93,9 @@ pub struct Task {
     executor: Executor,
     shards: Shards,
     chores: Chores,
+    /// The slower copy of a part has the same bytes. If it lands after the part has been deleted, the next sweep takes it.
+    late_writes: LateCalls<PartId, (String, Piece)>,
+    repeats: u64,
     reads: Reads,
     streams: Streams,
     uploads: UploadReads,
@@ -202,8 +207,7 @@ impl Task {
             }
             ToTask::Chore(order) => self.begin_chore(*order),
             ToTask::Stream(from, message) => {
-                let now = std::time::Duration::from_nanos(self.executor.now() as u64);
-                let pace = (now, self.executor.thresholds().copied_bytes);
+                let pace = (self.now(), self.executor.thresholds().copied_bytes);
                 self.outputs.extend(self.streams.hear(from, message, &mut self.shards, pace));
             }
         }
@@ -211,7 +215,29 @@ impl Task {
 
     /// The store has finished with a [`TaskOutput::WritePart`].
     pub fn part_written(&mut self, id: PartId, outcome: Result<Part, ChoreError>) {
-        self.chores.part_written(id, outcome);
+        if let Some(first) = self.late_writes.take_answer(id, outcome.is_ok()) {
+            self.chores.part_written(first, outcome);
+        }
+    }
+
+    /// How soon [`Self::repeat_late_writes`] may have something to do.
+    pub fn repeat_delay(&self) -> Option<Duration> {
+        self.late_writes.next_due().map(|due| due.saturating_sub(self.now()))
+    }
+
+    /// Writes again those parts of small saves that the store is late with.
+    pub fn repeat_late_writes(&mut self) {
+        if self.repeat_delay() != Some(Duration::ZERO) {
+            return;
+        }
+        self.late_writes.keep_only(|id| self.chores.is_for_small_save(id));
+        let repeats = self.late_writes.repeat(self.now(), |first| {
+            self.repeats += 1;
+            PartId::Repeat { job: first.job().expect("only jobs write"), number: self.repeats }
+        });
+        Probe::PartWrittenAgain.hit_if(!repeats.is_empty());
+        let write = |(id, (name, piece))| TaskOutput::WritePart(id, name, piece);
+        self.outputs.extend(repeats.into_iter().map(write));
     }
 
     /// The store has finished with a [`TaskOutput::ReadPart`].
@@ -233,7 +259,7 @@ impl Task {
     /// Whether a [`TaskOutput::ReadPart`] or a [`TaskOutput::WritePart`] may still be wanted.
     pub fn awaits_part(&self, id: PartId) -> bool {
         match id {
-            PartId::Job { job, .. } => self.tenant_of_job(job).is_some(),
+            PartId::Job { job, .. } | PartId::Repeat { job, .. } => self.tenant_of_job(job).is_some(),
             PartId::Upload { read, .. } => self.uploads.has(read),
             PartId::Verification { .. } => true,
         }
@@ -317,9 +343,21 @@ impl Task {
     pub fn advance_chores(&mut self) {
         self.catch_up();
         self.advance_entering();
+        let earlier = self.outputs.len();
         if let Some((workspace, shard, version)) = self.chores.advance(&mut self.shards, &mut self.outputs) {
             self.executor.version_arrived(workspace, shard, version);
         }
+        for output in &self.outputs[earlier..] {
+            if let TaskOutput::WritePart(id, name, piece) = output
+                && self.chores.is_for_small_save(*id)
+            {
+                self.late_writes.watch(*id, (name.clone(), piece.clone()), self.now());
+            }
+        }
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_nanos(self.executor.now() as u64)
     }
 
     fn upload_read(&mut self, finished: Option<Finished>) {

@@ -532,3 +532,70 @@ fn a_shard_that_lacks_a_committed_step_is_missing_even_within_its_epoch() {
         assert_eq!(task.outputs(), [TaskOutput::Agent(FromTask::Holding(WORKSPACE, Epoch(1), missing))]);
     }
 }
+
+thread_local! {
+    static SECONDS: std::cell::Cell<i64> = const { std::cell::Cell::new(0) };
+}
+
+/// Works until it must wait, at this second. Gives what it then wants done.
+fn work_at(task: &mut Task, second: i64) -> Vec<TaskOutput> {
+    SECONDS.set(second);
+    task.repeat_late_writes();
+    while task.has_chores() {
+        task.advance_chores();
+    }
+    task.outputs()
+}
+
+/// Begins to save so many rows of 8 bytes at second 0.
+fn saving(rows: usize) -> Task {
+    let mut task = Task::default().with_clock(|| SECONDS.get() * 1_000_000_000);
+    let shard = stepwise_shard::Shard::new(0, Tensor::zeros(DType::I64, &[rows]).unwrap(), VERSION);
+    task.shards.insert((WORKSPACE, SHARD), shard);
+    let required = vec![stepwise_protocol::Rewrite { rows: 0..rows, is_dense: true }];
+    give(
+        &mut task,
+        (WORKSPACE, 0, Priority::Normal),
+        ChoreId(1),
+        Chore::Save(SaveOrder { required, ..SaveOrder::default() }),
+    );
+    task
+}
+
+fn only_write(outputs: Vec<TaskOutput>) -> (PartId, String, Piece) {
+    let Ok([TaskOutput::WritePart(id, name, piece)]) = <[_; 1]>::try_from(outputs) else {
+        panic!("no write")
+    };
+    (id, name, piece)
+}
+
+#[test]
+fn a_small_save_does_not_wait_for_a_part_that_straggles() {
+    let mut task = saving(ROWS);
+    let (first, name, piece) = only_write(work_at(&mut task, 0));
+    assert_eq!((work_at(&mut task, 1), task.repeat_delay()), (Vec::new(), Some(Duration::from_secs(1))));
+    let [second, third] = [2, 4].map(|second| only_write(work_at(&mut task, second)));
+    assert_eq!((&third.1, &third.2), (&name, &piece));
+    task.part_written(second.0, Err(ChoreError::Store("only the first try's failure counts".into())));
+    let part = Part { path: name, span: 0..ROWS, bytes: 1, checksum: 1 };
+    task.part_written(third.0, Ok(part.clone()));
+    let outputs = work_at(&mut task, 5);
+    assert!(
+        matches!(&outputs[..], [TaskOutput::Agent(FromTask::Chore(_, Ok(ChoreOutput::Saved { parts, .. })))] if *parts == [part.clone()]),
+        "{outputs:?}"
+    );
+    task.part_written(first, Ok(part));
+    assert_eq!((work_at(&mut task, 60), task.repeat_delay()), (Vec::new(), None));
+}
+
+#[test]
+fn neither_a_large_part_nor_one_of_a_cancelled_save_is_written_again() {
+    for (rows, is_cancelled) in [(1 << 16, false), (ROWS, true)] {
+        let mut task = saving(rows);
+        only_write(work_at(&mut task, 0));
+        if is_cancelled {
+            give(&mut task, (WORKSPACE, 0, Priority::Normal), ChoreId(2), Chore::CancelSave);
+        }
+        assert_eq!((work_at(&mut task, 10), task.repeat_delay()), (Vec::new(), None));
+    }
+}

@@ -119,6 +119,9 @@ impl TaskProcess {
         let was_overdue = self.is_overdue();
         if self.is_running() {
             self.beat();
+            if self.task.repeat_delay() == Some(Duration::ZERO) {
+                self.wake(env);
+            }
         } else {
             self.halted_for += TICK;
         }
@@ -186,6 +189,7 @@ impl TaskProcess {
                 _ => self.fruitless.push(self.turn.clone()),
             }
         }
+        self.task.repeat_late_writes();
         self.threads.advance(env);
         if self.task.is_ready() {
             self.task.advance();
