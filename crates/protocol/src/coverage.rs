@@ -72,6 +72,8 @@ pub enum Probe {
     SaveSharedCheck,
     /// A fork took a variable's parts as they are.
     ForkLinkedParts,
+    /// A fork's shard was made from the parts as they were checked, and did not read them again.
+    ForkUsedPreload,
     /// The simulator compared a delta that changes something with the full export.
     DeltaChecked,
     /// A shard followed a rollback by putting back the rows that had changed.

@@ -318,7 +318,7 @@ fn the_promises_hold_when_work_is_done_in_slices() {
 fn names_and_forks_outlast_whatever_saves_do() {
     let summary = kept_promises(Names.cases(0..150).chain(NamedBackups.cases(0..50)));
     assert!(summary.steps > 5_000 && summary.rollbacks > 200, "{summary:?}");
-    for probe in [Probe::ForkLinkedParts, Probe::DeltaChecked] {
+    for probe in [Probe::ForkLinkedParts, Probe::ForkUsedPreload, Probe::DeltaChecked] {
         assert_reached(&summary, probe);
     }
 }

@@ -207,8 +207,15 @@ pub enum ImportFrom {
         /// The tensor's name in the file.
         tensor: String,
     },
-    /// Some of a saved variable's parts, each of which is checked and then linked as it is. The order's rows then mean nothing.
+    /// Some of a saved variable's parts, each of which is checked and then linked as it is. See [`ImportOrder::preloaded_rows`].
     Parts(Vec<Part>),
+}
+
+impl ImportOrder {
+    /// The rows of the new shard that needs just the parts which this links, if there is one. The task may make that as it checks them.
+    pub fn preloaded_rows(&self) -> Option<Range<usize>> {
+        (matches!(self.from, ImportFrom::Parts(_)) && !self.rows.is_empty()).then(|| self.rows.clone())
+    }
 }
 
 /// What a chore gave.

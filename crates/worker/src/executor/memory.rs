@@ -140,6 +140,10 @@ impl Memory {
         self.buffers = bytes_by_tenant;
     }
 
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        self.budget.has_room_for(bytes)
+    }
+
     pub fn keep_programs(&mut self, is_installed: impl Fn(&PlanId) -> bool) {
         self.programs.retain(|plan, _| is_installed(plan));
         self.measured = 0..0;

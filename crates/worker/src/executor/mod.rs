@@ -119,6 +119,11 @@ impl Executor {
         }
     }
 
+    /// Whether so many more bytes would fit beside its shards, programs and steps.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        self.memory.as_ref().is_none_or(|memory| memory.has_room_for(bytes))
+    }
+
     /// Forgets a plan.
     pub fn uninstall(&mut self, plan: PlanId) {
         self.tables.remove(&plan);

@@ -6,7 +6,9 @@ use std::task::Poll;
 
 use stepwise_data::TensorRows;
 use stepwise_protocol::client::Priority;
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ChoreOutput, SaveOrder, ShardAssignment};
+use stepwise_protocol::control::{
+    Chore, ChoreError, ChoreOrder, ChoreOutput, Recipe, SaveOrder, ShardAssignment,
+};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::hedging::SMALL_WRITE_BYTES;
 use stepwise_protocol::{ChoreId, Epoch, Part, Piece, ShardId, Version, WorkspaceId, without_file_names};
@@ -214,6 +216,8 @@ pub(super) struct Chores {
     /// What each user's were last said to take.
     told_buffers: BTreeMap<u32, usize>,
     spare_buffers: SpareBuffers,
+    /// The shards that forks have made ready and that have not been asked for, by the prefixes of their imports.
+    preloads: BTreeMap<String, Box<Load>>,
 }
 
 pub(super) fn invalid(error: TensorError) -> ChoreError {
@@ -242,7 +246,43 @@ impl Chores {
         })
     }
 
-    pub(super) fn begin(&mut self, order: ChoreOrder, shards: &mut Shards, outputs: &mut Vec<TaskOutput>) {
+    /// What the preloads take, with those that are still being made.
+    pub(super) fn preloaded_bytes(&self) -> usize {
+        let unfinished = self.jobs.iter().filter_map(|job| job.import()?.preload());
+        unfinished.chain(self.preloads.values().map(|load| &**load)).map(Load::bytes).sum()
+    }
+
+    /// What the shards take that are being loaded, or have been and are not in use yet.
+    pub(super) fn coming_bytes(&self) -> usize {
+        let loads =
+            self.jobs.iter().map(|job| if let Work::Load(load, _) = &job.work { load.bytes() } else { 0 });
+        loads.chain(self.successors.values().map(|shard| shard.value().bytes().len())).sum()
+    }
+
+    pub(super) fn drop_preloads(&mut self) {
+        self.preloads.clear();
+        for job in &mut self.jobs {
+            if let Work::Import(import) = &mut job.work {
+                import.take_preload();
+            }
+        }
+    }
+
+    /// A preload is used only if its recipe is the very same, names and checksums too.
+    fn load_for(&mut self, recipe: Recipe) -> Result<Load, ChoreError> {
+        let preload = self.preloads.extract_if(.., |_, load| load.follows(&recipe)).next();
+        Probe::ForkUsedPreload.hit_if(preload.is_some());
+        preload.map_or_else(|| Load::new(recipe), |(_, load)| Ok(*load))
+    }
+
+    /// `room` is what a new preload may take.
+    pub(super) fn begin(
+        &mut self,
+        order: ChoreOrder,
+        room: usize,
+        shards: &mut Shards,
+        outputs: &mut Vec<TaskOutput>,
+    ) {
         let ChoreOrder { id, workspace, tenant, priority, shard, version, chore, .. } = order;
         let key = (workspace, shard);
         let work = match chore {
@@ -266,7 +306,11 @@ impl Chores {
                         import.resume();
                         return chores.push(id);
                     }
-                    _ => Ok(Work::Import(Box::new(Import::new(*order, self.most_buffer_bytes)))),
+                    _ => {
+                        let mut import = Import::new(*order, self.most_buffer_bytes);
+                        import.preload_within(room);
+                        Ok(Work::Import(Box::new(import)))
+                    }
                 }
             }
             Chore::Load(_) if shards.get(&key).is_some_and(|held| held.head() >= version) => {
@@ -282,7 +326,7 @@ impl Chores {
                         load.resume();
                         return chores.push(id);
                     }
-                    _ => Load::new(recipe).map(|load| Work::Load(load, Destination::InUse)),
+                    _ => self.load_for(recipe).map(|load| Work::Load(load, Destination::InUse)),
                 }
             }
             Chore::LoadSuccessor(recipe) => {
@@ -354,6 +398,7 @@ impl Chores {
 
     /// Rule: a read of a file cannot be stopped, so its import keeps its turn until that has ended and freed its memory.
     fn cancel_imports(&mut self, folder: &str) {
+        self.preloads.retain(|prefix, _| !prefix.starts_with(folder));
         self.jobs.retain_mut(|job| match &mut job.work {
             Work::Import(import) if import.order().prefix.starts_with(folder) => {
                 job.chores.clear();
@@ -400,12 +445,13 @@ impl Chores {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.jobs.is_empty() && self.successors.is_empty()
+        self.jobs.is_empty() && self.successors.is_empty() && self.preloads.is_empty()
     }
 
     /// The leader is gone. The next will most likely want the same loads and saves.
     pub(super) fn reset(&mut self) {
         self.resets += 1;
+        self.preloads.clear();
         self.jobs.retain(Job::is_resumable);
         self.jobs.iter_mut().for_each(|job| job.chores.clear());
     }
@@ -648,8 +694,11 @@ impl Chores {
             self.hold_back(position, why, outputs);
             return None;
         }
-        let job = self.jobs.remove(position)?;
+        let mut job = self.jobs.remove(position)?;
         let output = outcome.ok()?;
+        if let Work::Import(import) = &mut job.work {
+            self.preloads.extend(import.take_preload().map(|load| (import.order().prefix.clone(), load)));
+        }
         if let Work::Save(save) = &job.work {
             self.saved.insert(job.shard, (save.folder().into(), job.version, output));
         }

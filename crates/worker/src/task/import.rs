@@ -100,7 +100,7 @@ impl Import {
         let (stamp, draft, unwritten, unsent, written, failure, has_news, has_begun) = Default::default();
         let next_row = order.rows.start;
         let input = match &order.from {
-            ImportFrom::Parts(parts) => Input::Linking(Links::new(parts.clone())),
+            ImportFrom::Parts(parts) => Input::Linking(Links::new(parts.clone(), order.prefix.clone())),
             _ => Input::Unread,
         };
         Self {
@@ -183,6 +183,23 @@ impl Import {
         &self.order
     }
 
+    /// Has it make a fork's new shard as it checks the parts, if that takes no more than `room`. It must not have begun.
+    pub(super) fn preload_within(&mut self, room: usize) {
+        if self.order.rows.len().saturating_mul(self.row_bytes()) <= room
+            && let Input::Linking(links) = &mut self.input
+        {
+            links.begin_preload(&self.order);
+        }
+    }
+
+    pub(super) fn preload(&self) -> Option<&Load> {
+        if let Input::Linking(links) = &self.input { links.preload.as_deref() } else { None }
+    }
+
+    pub(super) fn take_preload(&mut self) -> Option<Box<Load>> {
+        if let Input::Linking(links) = &mut self.input { links.preload.take() } else { None }
+    }
+
     /// Whether it can be taken up for this order.
     pub(super) fn follows(&self, order: &ImportOrder) -> bool {
         !self.is_cancelled && self.order == *order
@@ -209,7 +226,11 @@ impl Import {
     pub(super) fn part_read(&mut self, position: usize, outcome: Result<Piece, ChoreError>) {
         match &mut self.input {
             Input::Loading(load) => load.arrived(position, outcome),
-            _ => self.link_request_ended(Request::Read, position, outcome.err()),
+            Input::Linking(links) => {
+                let failure = outcome.map(|piece| links.note_piece(position, piece)).err();
+                self.link_request_ended(Request::Read, position, failure);
+            }
+            _ => {}
         }
     }
 
@@ -280,7 +301,7 @@ impl Import {
 
     /// Whether it has got further since it was last asked.
     pub(super) fn take_news(&mut self) -> bool {
-        if let Input::Loading(load) = &mut self.input {
+        if let Input::Loading(load) | Input::Linking(Links { preload: Some(load), .. }) = &mut self.input {
             self.has_news |= load.take_news().is_some();
         }
         std::mem::take(&mut self.has_news)
@@ -305,7 +326,7 @@ impl Import {
                 self.input = Input::Held { rows: rows.map_err(invalid)?, is_last: false };
             }
             Input::Linking(links) => {
-                let parts = links.advance(job, &self.order.prefix, outputs);
+                let parts = links.advance(job, outputs);
                 return parts.map_or(Poll::Pending, |parts| {
                     Poll::Ready(Ok(ChoreOutput::Imported { parts, stamp: None }))
                 });

@@ -45,6 +45,10 @@ impl LaggingCopies {
         self.0.remove(&shard)
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.0.values().map(|copy| copy.value().bytes().len()).sum()
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

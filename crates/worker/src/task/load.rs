@@ -17,13 +17,11 @@ use super::chores::{PartId, SLICE_BYTES, invalid};
 /// Parts asked for and not yet laid down. They are laid in order, so the others must have work enough while one is
 /// late.
 const READ_AHEAD: RangeInclusive<usize> = 6..=32;
-/// Beyond the fewest, the parts that a load reads ahead take no more than one part in so many of the shard's size.
 /// The parts that are read ahead take at most one part in this many of the shard, beyond the fewest.
 const READ_AHEAD_SHARE: u64 = 20;
 /// The initializer fills this share of the shard in one slice, within limits. That is enough work for several threads
 /// only if the shard is large.
 const FILLS_A_SHARD: usize = 128;
-/// The most that the initializer fills of a shard in one slice.
 /// The most that the initializer fills in one slice.
 const MOST_FILL_BYTES: usize = 32 << 20;
 /// A thread takes this much of a shard at a time, which is two huge pages.
@@ -130,6 +128,22 @@ impl Load {
         version: Version,
         outputs: &mut Vec<TaskOutput>,
     ) -> Poll<Result<Shard, ChoreError>> {
+        std::task::ready!(self.lay_slice(job, outputs))?;
+        self.check_coverage()?;
+        let value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
+        if self.recipe.is_sparse {
+            return Poll::Ready(Ok(Shard::sparse(self.recipe.rows.clone(), value, version)));
+        }
+        let written = std::mem::take(&mut self.written);
+        Poll::Ready(Ok(Shard::loaded(self.recipe.rows.start, value, version, written)))
+    }
+
+    /// The same, but in the end it keeps the rows.
+    pub(super) fn lay_slice(
+        &mut self,
+        job: u64,
+        outputs: &mut Vec<TaskOutput>,
+    ) -> Poll<Result<(), ChoreError>> {
         let count = self.recipe.source.parts.len() + self.recipe.saved.len();
         let until = self.read_ahead_until(count).max(self.asked);
         for position in std::mem::take(&mut self.failed).into_iter().chain(self.asked..until) {
@@ -150,16 +164,22 @@ impl Load {
             self.laid += 1;
             self.done_bytes += bytes;
         }
-        if !self.unfilled.is_empty() || self.laid < count {
-            return Poll::Pending;
-        }
-        self.check_coverage()?;
-        let value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
-        if self.recipe.is_sparse {
-            return Poll::Ready(Ok(Shard::sparse(self.recipe.rows.clone(), value, version)));
-        }
-        let written = std::mem::take(&mut self.written);
-        Poll::Ready(Ok(Shard::loaded(self.recipe.rows.start, value, version, written)))
+        if self.is_laid() { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Whether every row has its value.
+    pub(super) fn is_laid(&self) -> bool {
+        self.unfilled.is_empty() && self.laid == self.recipe.source.parts.len() + self.recipe.saved.len()
+    }
+
+    /// How many parts it has laid down.
+    pub(super) fn laid(&self) -> usize {
+        self.laid
+    }
+
+    /// The memory that its rows take.
+    pub(super) fn bytes(&self) -> usize {
+        self.value.bytes().len()
     }
 
     /// The position of the first of the `count` parts that is not to be asked for yet.

@@ -96,6 +96,9 @@ pub struct Task {
     /// The slower copy of a part has the same bytes. If it lands after the part has been deleted, the next sweep takes it.
     late_writes: LateCalls<PartId, (String, Piece)>,
     repeats: u64,
+    memory_bytes: Option<usize>,
+    /// At least what the chores' preloads take. It is counted only when a chore begins, so that steps need not.
+    preloaded_bytes: usize,
     reads: Reads,
     streams: Streams,
     uploads: UploadReads,
@@ -126,6 +129,7 @@ impl Task {
     #[must_use]
     pub fn isolating_users(mut self, memory_bytes: usize, spawner: Spawner) -> Self {
         self.executor.isolate_users(memory_bytes, spawner);
+        self.memory_bytes = Some(memory_bytes);
         self.uploads.limit_memory(memory_bytes);
         self.chores.limit_memory(memory_bytes);
         self.reads.limit_memory(memory_bytes);
@@ -285,6 +289,9 @@ impl Task {
         if let Some(buffers) = self.chores.take_changed_buffers() {
             self.executor.note_buffers(buffers);
         }
+        if self.preloaded_bytes > 0 && !self.executor.has_room_for(self.preloaded_bytes) {
+            self.drop_preloads();
+        }
         let mut events = Vec::new();
         self.executor.advance(&mut self.shards, &mut events);
         for event in events {
@@ -375,6 +382,10 @@ impl Task {
         if let Some(store) = order.store.filter(|&store| self.store.replace(store) != Some(store)) {
             self.outputs.push(TaskOutput::ExpectStore(store));
         }
+        let may_preload = matches!(&order.chore, Chore::Import(order) if order.preloaded_rows().is_some());
+        let room =
+            may_preload.then(|| self.room_for_preloads().saturating_sub(self.chores.preloaded_bytes()));
+        let room = room.unwrap_or(0);
         match order.chore {
             Chore::Copy(pass) => {
                 let base = self.lagging.take(shard);
@@ -395,8 +406,26 @@ impl Task {
                     thresholds,
                 ));
             }
-            _ => self.chores.begin(order, &mut self.shards, &mut self.outputs),
+            _ => self.chores.begin(order, room, &mut self.shards, &mut self.outputs),
         }
+        if may_preload || self.preloaded_bytes > 0 {
+            self.preloaded_bytes = self.chores.preloaded_bytes();
+            if self.preloaded_bytes > self.room_for_preloads() {
+                self.drop_preloads();
+            }
+        }
+    }
+
+    /// Rule: the leader keeps no room for a preload, so it gives way to any shard or step that needs the memory.
+    fn room_for_preloads(&self) -> usize {
+        let held: usize = self.shards.values().map(|shard| shard.value().bytes().len()).sum();
+        let taken = held + self.chores.coming_bytes() + self.streams.incoming_bytes() + self.lagging.bytes();
+        self.memory_bytes.unwrap_or(usize::MAX).saturating_sub(taken)
+    }
+
+    fn drop_preloads(&mut self) {
+        self.chores.drop_preloads();
+        self.preloaded_bytes = 0;
     }
 
     fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch, assignments: Vec<ShardAssignment>) {

@@ -76,6 +76,10 @@ impl Streams {
         self.incoming.is_empty() && self.outgoing.is_empty()
     }
 
+    pub(super) fn incoming_bytes(&self) -> usize {
+        self.incoming.values().map(|copy| copy.value.bytes().len()).sum()
+    }
+
     pub(super) fn clear(&mut self) {
         *self = Self::default();
     }

@@ -599,3 +599,89 @@ fn neither_a_large_part_nor_one_of_a_cancelled_save_is_written_again() {
         assert_eq!((work_at(&mut task, 10), task.repeat_delay()), (Vec::new(), None));
     }
 }
+
+/// The recipe of a shard whose rows are each a part with this prefix.
+fn forked(prefix: &str) -> Recipe {
+    let part =
+        |row| Part { path: format!("{prefix}{row}.safetensors"), span: row..row + 1, bytes: 8, checksum: 5 };
+    let init = stepwise_graph::Initializer::Value(Tensor::scalar(1i64));
+    let source = Source { init, parts: (1..ROWS).map(part).collect() };
+    let implicit = Vec::from_iter(Some(0..ROWS));
+    Recipe {
+        dtype: DType::I64,
+        shape: vec![ROWS],
+        rows: 0..ROWS,
+        source,
+        implicit,
+        saved: Vec::new(),
+        is_sparse: false,
+    }
+}
+
+/// Serves reads and links, the latest first, until a chore ends. Gives how many parts were read, and its output.
+fn serve_fork(task: &mut Task, meanwhile: impl Fn(&mut Task, usize)) -> (usize, ChoreOutput) {
+    let (mut reads, mut asked) = (0, Vec::new());
+    loop {
+        asked.extend(work_at(task, 0));
+        match asked.pop().expect("it is stuck") {
+            TaskOutput::ReadPart(id, Part { span, .. }) => {
+                let values = Tensor::from_slice(&[1], &[10 * span.start as i64]).unwrap();
+                task.part_read(id, Ok(Piece { rows: Rows::Range(span), values }));
+                reads += 1;
+                meanwhile(task, reads);
+            }
+            TaskOutput::LinkPart(id, path, part) => task.part_written(id, Ok(Part { path, ..part })),
+            TaskOutput::Agent(FromTask::Chore(ChoreId(1), outcome)) => return (reads, outcome.unwrap()),
+            _ => {}
+        }
+    }
+}
+
+/// Links a fork's parts and then loads its shard, on a task of so many bytes. Gives how many parts the load read.
+fn reads_after_a_fork(memory_bytes: usize, meanwhile: impl Fn(&mut Task, usize)) -> usize {
+    let mut task = Task { memory_bytes: Some(memory_bytes), ..Task::default() };
+    let Recipe { dtype, shape, rows, source: Source { init, parts }, .. } = forked("source/");
+    let (prefix, fit, from) = ("fork/".into(), stepwise_graph::Fit::Exact, ImportFrom::Parts(parts));
+    let order = ImportOrder {
+        prefix,
+        dtype,
+        shape,
+        rows,
+        first_source_row: 0,
+        fit,
+        is_optional: false,
+        init: init.clone(),
+        from,
+    };
+    give(&mut task, (WORKSPACE, 0, Priority::Normal), ChoreId(1), Chore::Import(Box::new(order)));
+    let (reads, ChoreOutput::Imported { parts, .. }) = serve_fork(&mut task, meanwhile) else { panic!() };
+    assert_eq!(reads, ROWS - 1, "every part is checked");
+    let recipe = Recipe { source: Source { init, parts }, ..forked("") };
+    give(&mut task, (WORKSPACE, 0, Priority::Normal), ChoreId(1), Chore::Load(recipe));
+    let (reads, _) = serve_fork(&mut task, |_, _| {});
+    let expected = Vec::from_iter((0..ROWS as i64).map(|row| (10 * row).max(1)));
+    assert_eq!(task.shards[&(WORKSPACE, SHARD)].value().values::<i64>(), expected);
+    assert_eq!(task.chores.preloaded_bytes(), 0);
+    reads
+}
+
+#[test]
+fn a_fork_reads_its_parts_once_if_the_task_has_room() {
+    assert_eq!([8 * ROWS, 8 * ROWS - 1].map(|bytes| reads_after_a_fork(bytes, |_, _| {})), [0, ROWS - 1]);
+}
+
+#[test]
+fn a_preload_gives_its_room_to_another_shard_at_any_time() {
+    for (moment, (bytes, reads)) in
+        (1..ROWS).flat_map(|at| [(at, (16 * ROWS, 0)), (at, (16 * ROWS - 1, ROWS - 1))])
+    {
+        let load_another = |task: &mut Task, reads| {
+            let mut recipe = forked("");
+            recipe.source.parts.clear();
+            if reads == moment {
+                give(task, (WorkspaceId(1), 1, Priority::Normal), ChoreId(2), Chore::Load(recipe));
+            }
+        };
+        assert_eq!(reads_after_a_fork(bytes, load_another), reads, "{moment}");
+    }
+}

@@ -4,14 +4,15 @@
 //! copies that shard's rows. Only when all are durable is the step planned again and its variables created. So a
 //! failure changes nothing, and a variable never needs its source again. A new leader starts the copy afresh.
 //!
-//! A fork changes no row, so its tasks only check the source's parts, and have the store link them.
+//! A fork changes no row, so its tasks only check the source's parts, and have the store link them. They lay the parts down as they
+//! check them, and so have the new shards ready when they are asked to load those.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::{Fit, Import, ImportSource, Initializer, Role, Variable};
+use stepwise_graph::{Fit, Import, ImportSource, Initializer, Role, Sharding, Variable};
 use stepwise_ledger::catalog::{Declaration, SavedVariable};
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::manifest::{Serial, initializers_of};
@@ -39,6 +40,8 @@ const SMALL_RANGES_BYTES: u64 = 4 << 20;
 const UNWANTED_AFTER: Duration = Duration::from_secs(5);
 /// How long a failure stands as the answer, for the other requests that wait for the same step.
 const FAILURE_STANDS: Duration = Duration::from_secs(1);
+/// This long after a fork's variables have been created, tasks drop the shards that they made ready and have not been asked for.
+const PRELOADS_KEPT: Duration = Duration::from_secs(3);
 
 /// A fork links a variable's parts only if they take no more than this many times its size, so that forks of forks do not pile them up.
 const MOST_LINKED_SIZES: u64 = 3;
@@ -48,14 +51,43 @@ const MOST_LINKED_SIZES: u64 = 3;
 pub struct Imports {
     jobs: BTreeMap<Fingerprint, Job>,
     chores: BTreeMap<ChoreId, (Fingerprint, usize)>,
+    /// The forks that have ended well, and when their tasks are to hear so.
+    concluded: VecDeque<(Duration, Cancellation)>,
+}
+
+/// The tasks that may hold something of a copy, and its folder.
+#[derive(Debug)]
+struct Cancellation {
+    tasks: BTreeSet<TaskId>,
+    folder: String,
+}
+
+impl Cancellation {
+    fn send(self, cx: &mut Context, workspace: WorkspaceId) {
+        for task in self.tasks {
+            cx.send_workspace_chore(workspace, task, Chore::CancelImport(self.folder.clone()));
+        }
+    }
+}
+
+/// What a variable will be declared with.
+#[derive(Debug)]
+struct NewVariable {
+    /// Its parts are laid over this.
+    init: Initializer,
+    role: Role,
+    provenance: Provenance,
+    /// The positions of its ranges.
+    ranges: Range<usize>,
+    /// If it is linked, which of those gives each of its parts. They keep their source's order, and so have no more layers than that.
+    link_order: Vec<usize>,
 }
 
 #[derive(Debug)]
 struct Job {
     /// Names the folder of its parts.
     serial: Serial,
-    /// What each variable will be declared with, and the positions of its ranges. Their parts are laid over that initializer.
-    variables: BTreeMap<String, (Initializer, Role, Provenance, Range<usize>)>,
+    variables: BTreeMap<String, NewVariable>,
     ranges: Vec<RangeCopy>,
     /// The workspaces whose checkpoints it reads, and the users by whose right it does.
     sources: BTreeSet<WorkspaceId>,
@@ -160,9 +192,11 @@ impl Imports {
     /// What to put in the catalog for a variable, if its copy is complete.
     pub fn declaration(&self, step: Fingerprint, variable: &Variable) -> Option<Declaration> {
         let job = self.jobs.get(&step).filter(|job| job.failure.is_none() && job.is_done())?;
-        let (init, role, mut provenance, positions) = job.variables.get(&variable.name)?.clone();
-        let ranges = job.ranges[positions].iter();
-        let parts: Vec<_> = ranges.flat_map(|range| range.parts.iter().flatten()).cloned().collect();
+        let NewVariable { init, role, provenance, ranges, link_order } = job.variables.get(&variable.name)?;
+        let (init, role, mut provenance) = (init.clone(), *role, provenance.clone());
+        let mut lists = Vec::from_iter(job.ranges[ranges.clone()].iter().map(|it| it.parts.iter().flatten()));
+        let mut parts: Vec<_> = link_order.iter().filter_map(|&at| lists[at].next()).cloned().collect();
+        parts.extend(lists.into_iter().flatten().cloned());
         if let Some(Import { source: ImportSource::File { path, .. }, is_optional, .. }) = variable.import()
             && let Some(&stamp) = job.stamps.get(path)
             && !(*is_optional && parts.is_empty())
@@ -251,7 +285,7 @@ impl Imports {
 
     /// Takes back the chores that a fault has ended, to give them again.
     pub fn interrupt(&mut self, cx: &mut Context, workspace: WorkspaceId, fault: Fault) {
-        let Self { jobs, chores } = self;
+        let Self { jobs, chores, .. } = self;
         chores.retain(|chore, (step, index)| {
             let job = jobs.get_mut(step).expect("cancelling a copy forgets its chores");
             let is_stopped = fault.stops(job.ranges[*index].task);
@@ -282,6 +316,9 @@ impl Imports {
         };
         let over: Vec<_> = self.jobs.iter().filter(|(_, job)| is_over(job)).map(|(&step, _)| step).collect();
         over.iter().for_each(|&step| self.cancel(cx, workspace, step));
+        while let Some((_, cancellation)) = self.concluded.pop_front_if(|(due, _)| *due <= cx.now) {
+            cancellation.send(cx, workspace);
+        }
         !over.is_empty()
     }
 
@@ -289,20 +326,34 @@ impl Imports {
         while let Some(&step) = self.jobs.keys().next() {
             self.cancel(cx, workspace, step);
         }
+        self.concluded.drain(..).for_each(|(_, cancellation)| cancellation.send(cx, workspace));
     }
 
     /// Forgets a step's copy, whether or not it is complete, and lets go of its sources.
     pub fn cancel(&mut self, cx: &mut Context, workspace: WorkspaceId, step: Fingerprint) {
-        let Some(job) = self.jobs.remove(&step) else { return };
+        self.forget(cx, workspace, step).into_iter().for_each(|it| it.send(cx, workspace));
+    }
+
+    /// The same, for one whose variables are being created.
+    pub fn conclude(&mut self, cx: &mut Context, workspace: WorkspaceId, step: Fingerprint) {
+        let cancellation = self.forget(cx, workspace, step);
+        self.concluded.extend(cancellation.map(|it| (cx.now + PRELOADS_KEPT, it)));
+    }
+
+    fn forget(
+        &mut self,
+        cx: &mut Context,
+        workspace: WorkspaceId,
+        step: Fingerprint,
+    ) -> Option<Cancellation> {
+        let job = self.jobs.remove(&step)?;
         cx.leases.release(job.serial);
         for (chore, _) in self.chores.extract_if(.., |_, (owner, _)| *owner == step) {
             cx.chores.remove(&chore);
         }
         let folder = format!("{}{}/", initializers_of(&cx.metadata(workspace).folder), job.serial);
-        let unfinished = job.ranges.iter().filter(|range| range.parts.is_none());
-        for task in unfinished.map(|range| range.task).collect::<BTreeSet<_>>() {
-            cx.send_workspace_chore(workspace, task, Chore::CancelImport(folder.clone()));
-        }
+        let held = job.ranges.iter().filter(|it| it.parts.is_none() || it.order.preloaded_rows().is_some());
+        Some(Cancellation { tasks: held.map(|range| range.task).collect(), folder })
     }
 }
 
@@ -365,10 +416,15 @@ impl Job {
             self.queue(self.ranges.len() - 1);
         };
         let linked = saved.and_then(|(_, saved)| parts_to_link(variable, saved));
-        let shares = linked.iter().flat_map(|parts| parts.chunks(parts.len().div_ceil(homes.len()).max(1)));
-        for (parts, &task) in shares.zip(homes) {
+        let (shares, link_order) = share_by_shard(linked.as_deref().unwrap_or_default(), &sharding);
+        for Share { shard, parts, has_all } in shares {
             Probe::ForkLinkedParts.hit();
-            add_range(task, 0..0, 0, ImportFrom::Parts(parts.iter().copied().cloned().collect()));
+            let rows = if has_all && !saved.is_some_and(|(_, it)| it.declaration.variable.is_sparse()) {
+                sharding.range(shard)
+            } else {
+                0..0
+            };
+            add_range(homes[shard as usize], rows, 0, ImportFrom::Parts(parts));
         }
         for (shard, &task) in (0..).zip(homes).filter(|_| linked.is_none()) {
             let own = sharding.range(shard);
@@ -398,8 +454,14 @@ impl Job {
             (Role::Unknown, Some((_, saved))) => saved.declaration.variable.role,
             (role, _) => role,
         };
-        self.variables
-            .insert(variable.name.clone(), (init.clone(), role, provenance, first..self.ranges.len()));
+        let new = NewVariable {
+            init: init.clone(),
+            role,
+            provenance,
+            ranges: first..self.ranges.len(),
+            link_order,
+        };
+        self.variables.insert(variable.name.clone(), new);
         if let Some((metadata, saved)) = saved {
             let parts = saved.parts_for(saved.rows()).into_iter().map(|part| part.path.clone()).collect();
             self.sources.extend(cx.ledger.workspace_named(&metadata.name));
@@ -519,6 +581,29 @@ fn parts_to_link<'a>(variable: &Variable, saved: &'a SavedVariable) -> Option<Ve
     let parts = saved.parts_for(saved.rows());
     (parts.iter().map(|part| part.bytes).sum::<u64>() <= MOST_LINKED_SIZES * saved.declaration.dense_bytes())
         .then_some(parts)
+}
+
+/// The parts of a fork that begin in one of its shards.
+struct Share {
+    shard: u32,
+    parts: Vec<Part>,
+    /// Whether they are all that the shard needs.
+    has_all: bool,
+}
+
+/// Lists the shares that have any parts, and says where in that list each part went.
+fn share_by_shard(parts: &[&Part], sharding: &Sharding) -> (Vec<Share>, Vec<usize>) {
+    let shards = Vec::from_iter(parts.iter().map(|part| sharding.shard_of(part.span.start)));
+    let mut shares = BTreeMap::<_, Vec<_>>::new();
+    shards.iter().zip(parts).for_each(|(&shard, &part)| shares.entry(shard).or_default().push(part.clone()));
+    let mut reach = 0;
+    let shares = Vec::from_iter(shares.into_iter().map(|(shard, parts)| {
+        let has_all = reach <= sharding.range(shard).start;
+        reach = parts.iter().map(|part| part.span.end).fold(reach, usize::max);
+        Share { shard, parts, has_all }
+    }));
+    let order = shards.iter().map(|&shard| shares.partition_point(|share| share.shard < shard)).collect();
+    (shares, order)
 }
 
 impl Running {

@@ -147,7 +147,7 @@ impl FirstValues {
         }
         if is_ready {
             self.has_garbage |= self.inline.forget_created(step, |name| planned.contains_key(name));
-            self.imports.cancel(cx, self.id, step);
+            self.imports.conclude(cx, self.id, step);
         } else if sources.iter().all(|(variable, _)| sources::check_source(cx, variable, users).is_ok()) {
             // They are all copied together, so that those from one workspace come from one checkpoint.
             self.imports.begin(cx, (self.id, step), &sources, users);
