@@ -2,18 +2,14 @@
 
 use stepwise_protocol::coverage::Probe;
 use stepwise_simulator::Family::*;
-use stepwise_simulator::{Case, Family, Summary, Violation, replay, sweep, sweep_with_hashes};
+use stepwise_simulator::{Case, Family, Summary, replay, sweep, sweep_with_hashes};
 
-/// Runs the seeds, and fails if any of them breaks a promise, unless that is by a known issue and by nothing else.
+/// Runs the seeds, and fails if any of them breaks a promise.
 #[track_caller]
 fn kept_promises(cases: impl Iterator<Item = Case> + Send) -> Summary {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let summary = sweep(cases, threads, |_| {});
-    assert_eq!(
-        summary.violations.iter().find(|(_, it)| it.promise != Violation::KNOWN_ISSUE),
-        None,
-        "see `./run simulate --family FAMILY --trace SEED`"
-    );
+    assert_eq!(summary.violations.iter().next(), None, "see `./run simulate --family FAMILY --trace SEED`");
     summary
 }
 

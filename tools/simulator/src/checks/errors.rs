@@ -4,19 +4,16 @@ use std::time::Duration;
 
 use stepwise_protocol::client::{Checkpoint, Error, Reply};
 
-use super::{Causes, Evidence, Verdict, Violation, require};
+use super::{Evidence, Verdict, require};
 use crate::history::{Ask, Call};
-use crate::programs::{SCRATCH, Workspace};
+use crate::programs::SCRATCH;
 
 /// How soon after a step's failure those behind it fail.
 const PROMPTLY: Duration = Duration::from_secs(3);
 
 pub fn check(evidence: &Evidence) -> Verdict {
     for call in &evidence.calls {
-        let has_cause = || {
-            evidence.causes.explain_error(evidence.workspace, evidence.history, call)
-                || !evidence.faults.is_empty() && known_issue(evidence.causes, call).is_some()
-        };
+        let has_cause = || evidence.causes.explain_error(evidence.workspace, evidence.history, call);
         let is_allowed = match (call.error(), &call.ask) {
             (None | Some(Error::StepsLost(_) | Error::Overloaded(_)), _) => true,
             (Some(Error::StepFailed(_) | Error::ResultExpired(_)), Ask::Submit(_)) => true,
@@ -67,30 +64,6 @@ pub fn check(evidence: &Evidence) -> Verdict {
         require!(is_allowed, "errors", "{call} has no cause");
     }
     Ok(())
-}
-
-/// Fails for the errors that `check` has passed over as known issues. It comes last, so that those hide no other violation.
-pub fn check_known_issues(workspace: &Workspace, history: &[Call], causes: &Causes) -> Verdict {
-    for call in history.iter().filter(|call| call.workspace == workspace.name) {
-        if let Some(name) =
-            known_issue(causes, call).filter(|_| !causes.explain_error(workspace, history, call))
-        {
-            return Err(Violation::new(Violation::KNOWN_ISSUE, format!("{name}: {call} has no cause")));
-        }
-    }
-    Ok(())
-}
-
-/// The open bug that gives this error, if it has no other cause.
-fn known_issue(causes: &Causes, call: &Call) -> Option<&'static str> {
-    match (&call.ask, call.error()?) {
-        (Ask::Save | Ask::SaveFull | Ask::SaveNamed(_), Error::Unconfirmed(why))
-            if why.contains("made no headway") && causes.has_slow_store() =>
-        {
-            Some("small_saves_crawl_on_a_slow_store")
-        }
-        _ => None,
-    }
 }
 
 /// Whether the step before it in its session failed for the cluster's reasons, and so took it along. That holds until its

@@ -32,7 +32,6 @@ use stepwise_ledger::Branch;
 use stepwise_protocol::client::{Error, Reply};
 
 pub use self::causes::Causes;
-pub use self::errors::check_known_issues;
 use self::evidence::Evidence;
 pub use self::forks::FORKER;
 pub use self::saved::count_fallbacks;
@@ -66,9 +65,6 @@ pub struct Violation {
 }
 
 impl Violation {
-    /// The promise of an error with no cause that is among the known issues. The seed has broken no other.
-    pub const KNOWN_ISSUE: &str = "known issue";
-
     pub(crate) fn new(promise: &'static str, detail: impl Into<String>) -> Self {
         Self { promise, detail: detail.into() }
     }
