@@ -87,6 +87,10 @@ So the system was right not to fail it, which `a_long_step_outlasts_any_number_o
 
 This is the case in which the judge asks for more than is promised. With the work for later steps excused, the seed passes. The judge stays as it is, since that would also excuse a hang while any later step runs.
 
+`relapses` 1410021204 was another such case, and this time the system was changed. After 17.4 s of freezes the first of 14 steps took 19 s, since a task gave its slices to all steps in turn. An instruction now gives every other turn
+to its workspace's earliest step (`executor::loops`). With that switched on just as the seed's launches went out, the step took 5.3 s, and committed after 22.4 s where it had taken 36.2. Other workspaces lose no turn, and
+no step starves behind a loop that never ends. Later steps still take up to half of the turns, so the judge still asks for a little more than is promised.
+
 ## A call behind a step that was overtaken
 
 A step that was submitted later can be launched first. The judge stopped the clock of each step that it had overtaken, but not those of the reads and saves behind such a step, which have no attempts of their own to show their place.

@@ -9,9 +9,9 @@ A core runs about 9.5 seeds a second over all families, so 200,000 take six core
 | Seed | What the judge said | Outcome |
 |---|---|---|
 | `names` 1410025016 | A fork's listing was refused with no fault left | [Fixed](bugs/warm_start_does_not_wait_for_its_sources_history.md) |
-| `flaky-stores` 1410022906 | A save was unconfirmed after 25 s | [A known issue](bugs/small_saves_crawl_on_a_slow_store.md), still open |
+| `flaky-stores` 1410022906 | A save was unconfirmed after 25 s | [Fixed later](bugs/small_saves_crawl_on_a_slow_store.md) |
 | `delay` 1410013349 | A compile was unconfirmed with no cause | The judge was wrong, and was changed. The compile was sent again to a new leader, which refused it because of a reshard. Its first sending could have made variables |
-| `relapses` 1410021204 | A step committed after 36.2 s | Not changed. Its machine was frozen for the first 17.4 s. It then [shared its tasks with later steps](judging-the-time-bound.md#a-step-that-shares-its-tasks-with-later-ones), with no fault, which the judge does not excuse |
+| `relapses` 1410021204 | A step committed after 36.2 s | Fixed later. Its machine was frozen for the first 17.4 s. It then [shared its tasks with later steps](judging-the-time-bound.md#a-step-that-shares-its-tasks-with-later-ones), with no fault, which the judge does not excuse |
 
 At `7ec37ebc`, which has those changes, 3,000 seeds of all families from 1421000000 passed, and so did 600 of `relapses` from 1420000000.
 

@@ -18,9 +18,9 @@ listing that a save waits for, if it should have no more than 1,000 names. Eithe
 that the rules need. Writes and deletions are not repeated. The slower copy of a manifest could land after a later one had been proven, and
 [pass for a backup's](missing_part_passes_for_a_backup.md), and a deletion would rest on [an older look](deletion_lands_in_a_backup.md).
 
-**Still open.** In part. [Giving each file a life](../the-lives-of-a-store.md#small-saves) took two rounds off a save, and made it safe to repeat a manifest or history. Then 2 of 6,000 fresh seeds of
-`flaky-stores` failed (73003257 and 73003608), where 13 of 10,000 had. In both the save was queued behind several others, each of which waits for its slowest part. Only S3's driver sends a part again,
-and the simulator does not. `nor_for_a_part_of_the_save_ahead_of_it`, in the coordinator's `tests/store_waits.rs`, is expected to fail.
+**What did not end it.** [Giving each file a life](../the-lives-of-a-store.md#small-saves) took two rounds off a save, and made it safe to repeat a manifest or history. Then 2 of 6,000 fresh seeds of
+`flaky-stores` failed (73003257 and 73003608), where 13 of 10,000 had. In both the save was queued behind several others, each of which waits for its slowest part. Only S3's driver sent a part again,
+and the simulator did not.
 
 The commit "Write a small save's late parts again" had the leader ask again after 2 s for the last few small shards, which then wrote their parts again. That test passed, but 4 of 15,000 seeds from 73000000 still failed
 (73007675, 73008383, 73012599 and 73012745), which is the same rate. The next commit but one undid it. The seed that was traced allowed two chores at once, so each save's parts went in several rounds.
@@ -49,8 +49,36 @@ To repeat history and marks seems safe, but gains next to nothing. To repeat a m
 The last row is roughly what S3's driver does already, and neither the simulator nor a folder does. It would give a folder that bug too. Nor can the answer leave sooner. Without the mark
 [a late manifest](late_manifest_passes_for_a_backup.md) passes for a backup's, and the deletion, which already overlaps the last look at the fence, covers a mark that goes missing.
 
+**What ended it.** Failures were too rare to compare designs by, so we looked at the time of every save that no fault touched. Of `flaky-stores` 73000000 to 73014999, 1,634 have the slowest store and the most stragglers, and about 4,300 such saves.
+The slowest of those showed five causes, and each earlier try had removed only one.
+
+1. A late part held up its save and all those behind it. A task now writes it again, by the logic that the leader uses (`protocol::hedging`), so a folder, a bucket and the simulator share it. Only saves whose pieces are 256 KiB at most do so.
+2. Saves that shared a checkpoint each still listed the store, one after another. One that adds nothing now goes by a listing that was asked for after it was.
+3. When the turn came of a save that shared a checkpoint, it had waited long, so it was moved on to a still later step and wrote again. That is why sharing sooner had gained nothing. It now keeps a cut that has been written.
+4. Waiting 10 s before sharing left too little of 25 s for the save under way, the shared one and a manifest. It is now 2 s.
+5. An index was the last write on the way that was never repeated. One of up to 10,000 parts now is.
+
+| Changes | Mean (s) | 99th percentile (s) | Seeds with a save over 16 s | Over 20 s | Failed |
+|---|---|---|---|---|---|
+| None | 6.84 | 20.5 | 89 | 31 | 6 |
+| 1 | 6.55 | 17.6 | 52 | 14 | 0 |
+| 3 | 6.87 | 20.6 | 93 | 33 | 8 |
+| 1 and 2 | 6.45 | 17.5 | 43 | 13 | 0 |
+| 1 and 2, sharing at once | 6.05 | 15.3 | 16 | 3 | 0 |
+| 1 to 3 | 6.48 | 17.6 | 45 | 13 | 0 |
+| 1 to 3, sharing after 4 s | 6.31 | 16.6 | 27 | 3 | 0 |
+| 1 to 4 | 6.13 | 15.1 | 15 | 2 | 0 |
+| 1 to 3, sharing at once | 5.97 | 14.0 | 10 | 1 | 0 |
+
+The third gains nothing by itself, and only shows once saves share sooner. Sharing at once was not chosen, since saves that are asked for in a row would then miss their steps even on a quick store.
+Reads of parts are not repeated. The simulator would gain by that, but a real task would queue the repeat behind the straggler, or else add to an overload.
+
+The times still have a tail, and a store can always be slow enough to count as silent. SWEEP
+
 **Test.** In the coordinator's `tests/repairs/waits.rs`, `a_save_waits_for_five_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
 They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_does_not_wait_for_one_write_that_straggles` passes now.
+Beside it are `nor_for_an_index`, `saves_that_share_a_checkpoint_do_not_wait_for_a_later_one` and `a_save_that_adds_nothing_goes_by_a_check_that_was_made_after_it_was_asked_for`.
+The worker's `a_small_save_does_not_wait_for_a_part_that_straggles` takes the place of the test that was expected to fail, which had no real task. The simulator no longer excuses this error.
 `tests/interleavings.rs` has the calls of a save take effect and be answered in shuffled orders, with one of eight faults at each stage.
 
-**Cost.** A save that fails may leave a file of history that no checkpoint needs yet. A slow store gets up to 16 more small reads at a time.
+**Cost.** A save that fails may leave a file of history that no checkpoint needs yet. A slow store gets up to 16 more small reads at a time. Each task may add up to 16 small writes, beside those that S3's driver repeats.
