@@ -77,4 +77,27 @@ One load would need the check to be the load itself. Its task would then hold a 
 
 An index held a first value to the rules of one layer, so a large fork could not be recovered from the store. The tests' 200 seeds missed that, and 4 of 1,500 from 900000 found it.
 
+## Forks that read once
+
+A task now lays the parts down as it checks them, and keeps that *preload* for the load that follows. The load takes it only if its recipe is the very same.
+
+| Who makes room for it | Verdict |
+|---|---|
+| The leader reserves it, and sends the shard's recipe | Drafted and not finished. It changed a message, and the room had yet to count in quotas |
+| **Nobody: it is a cache, which the task drops when a shard or a step needs the memory** | The import's rows, which meant nothing for a fork, name the shard. The leader cancels what is left 3 s after the variables are made |
+
+Each part goes to the task of the shard in which it begins. A shard that also needs a part of an earlier one, a sparse variable and a second copy are still read twice.
+
+These are for a dense table in four shards, after 20 small saves. Old and new ran alternately, three times each with two forks a run, on cores that had about three times as much work as they could do.
+
+| | Bytes read, over the table's | Fork (s) | Restore (s) |
+|---|---|---|---|
+| 0.12 GB, before | 2.06 | 0.25 to 0.65 | 0.09 to 0.29 |
+| 0.12 GB, after | 1.03 | 0.22 to 0.34 | 0.09 to 0.23 |
+| 1.2 GB, before | 2.00 | 1.47 to 3.44 | 0.60 to 0.96 |
+| 1.2 GB, after | 1.01 | 1.71 to 2.70 | 0.67 to 1.28 |
+
+So a fork reads half as much, which counts where the store's bandwidth is the limit, but **no gain in time was shown on a disk**, and it still took two to three restores. With the store in memory, 1.2 GB took 0.71 to 2.20 s where it had taken 2.13 to 3.17 s, beside restores of 0.64 to 1.25 s. Only four of those runs were in turn.
+The links are the first suspect: each syncs a file and a folder, and they share twelve places with the reads. That has not been profiled.
+
 At the end of each `names` and `named-backups` seed, the oldest and newest checkpoints go into a real folder, and the deltas between them must give the full exports.

@@ -73,7 +73,8 @@ The slowest of those showed five causes, and each earlier try had removed only o
 The third gains nothing by itself, and only shows once saves share sooner. Sharing at once was not chosen, since saves that are asked for in a row would then miss their steps even on a quick store.
 Reads of parts are not repeated. The simulator would gain by that, but a real task would queue the repeat behind the straggler, or else add to an overload.
 
-The times still have a tail, and a store can always be slow enough to count as silent. SWEEP
+The times still have a tail, and a store can always be slow enough to count as silent. With all five, 6,000 fresh seeds of `flaky-stores` from 1512000000 passed, of which two or three would have failed before.
+The fifth was not measured by itself. By the table's tail, about one seed of that family in 50,000 could still fail without it.
 
 **Test.** In the coordinator's `tests/repairs/waits.rs`, `a_save_waits_for_five_rounds_of_requests_after_its_parts` and `a_save_does_not_wait_for_reads_that_straggle`.
 They take the place of the pinned seed. In `tests/store_waits.rs`, `a_small_save_does_not_wait_for_one_write_that_straggles` passes now.
