@@ -69,6 +69,9 @@ In one profile of `dlrm` the cores were idle for 7% of the time, and in products
 So another program loses 3%. `irregular` gains nothing for a fifth more processor time, probably because a core wakes no sooner than one of its products ends. Dividing those by columns, so that no block is packed twice, left 169 and 160 core-ms against 146 and 164.
 Helpers that spin for 300 µs after a job gained nothing that we could tell, and took `irregular` to 211 and 227. A least share of 8 million multiply-adds, and not 2, lost most of `sequence`'s gain.
 
+**`solo` is in doubt.** With a switch in one build, borrowing won three pairs of eight. It made 4,278 to 5,588 steps a minute, with a median of 4,796, against 4,037 to 7,246 and 5,313.
+With AVX-512, `dlrm` made 7,450 and 9,873 examples a second with all these changes, and 9,159 and 8,339 without. Both need a quiet box.
+
 ## Denser tiles
 
 These are speed-ups of the kernel alone (`2d1b0697`), as medians of turns of 2 ms between the old code and the new, on all 12 cores at once.
