@@ -59,3 +59,30 @@ Rows that travel singly stay float32, since their sums would have to round at ea
 
 With that placement, the plan's busiest link in bfloat16 is into a parameter machine with three tables' sums: 78.6 MB of gradients, and 8 MB of ids and runs. That is 1.2 times the best layout's. A compute machine sends 81 MB, of which 63 are dense.
 What still crosses in 32 bits is the distinct rows of small tables and their gradients: 2.9 MB from a compute machine, and up to 16 MB into a parameter machine that has only two tables' sums. So halving those would not lighten the busiest link.
+
+## One slow machine cost four fifths of the rate
+
+**Problem.** A float32 job that began ten seconds after another had ended got a plan with 560 MB from the busiest sender, where 158 was expected, and made 5.7 steps a minute.
+The leader's log had one machine marked for failing links. We took it for a compute machine, but by the order of joining it was a parameter machine. Such a mark counts as a lag of 300 ms or more, so new shards avoided it.
+
+**Cause.** The tables' parts need all ten machines. Three of the tables took six of the other nine, which left three for a table of four parts. So that table and the next were spread by their bytes, their parts spanned machines,
+and rows crossed in place of sums. The last table then fitted only with the slow machine, so the step paid the lag as well. Shards stay where they are put, so planning again did not help.
+
+We gave the planner the benchmark's step as a client sends it, with a lag of 300 ms on the marked machines and the default costs of operations. A parameter task had 3,444 MiB, which is what the leader offers a user of 3,700.
+
+| Slow parameter machines | Before: busiest sender, MB | Forecast, s | After: MB | Forecast, s |
+|---|---|---|---|---|
+| None | 158 | 2.9 | 158 | 2.9 |
+| One | 692 | 12.2 | 158 | 3.3 |
+| One, in bfloat16 | 692 | 11.8 | 83 | 1.8 |
+| Three | 158 | 3.0 | 158 | 3.0 |
+
+The 692 is an estimate of distinct rows. Neither float32, learnt costs nor the dropped workspace's memory is needed to explain it. With the whole 3,700 MiB the bug hid:
+the shards fitted on nine machines and the step's tensors did not, so the planner started again without any lags, and found the good plan. Three slow machines did no harm either.
+
+**Fix.** If a step has new variables, and a parameter machine that they avoided lags by less than half of the step's forecast, it is planned once more with that machine. The second plan is kept if it should take at most 0.8 of the time.
+That also covers tables without parts, and whatever else crowding costs. Only such steps are planned twice. This has not run on real machines.
+
+We did not try two other ways. To let two parts share a machine would not do here, since nine machines have room for only six of the eight small parts. A rule on memory alone cannot tell a lag of 300 ms in a step of 10 ms from one in a step of 12 s.
+With a lag of 1 or 3 s the plan still has 158 MB. With 8 s it has 692 as before.
+What is left: a table whose parts cannot all have machines is still spread by its bytes, and nothing brings a part together later.

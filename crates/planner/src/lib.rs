@@ -44,25 +44,48 @@ pub use plan::Plan;
 pub use precedent::Precedent;
 pub use predict::{Calibration, Forecast, Model, Observation, Overheads, Spent, Timing, quantile};
 pub use request::Request;
-use stepwise_graph::GraphError;
+use stepwise_graph::{GraphError, TaskKind};
 use stepwise_program::{Homes, Placer};
 pub use traffic::{Channel, SentBytes, Traffic};
+
+/// A slow machine is considered for new shards if its lag is under this share of a step that avoids it.
+const BORNE_SHARE: f64 = 0.5;
+/// It is given them if that should cut a step to this share.
+const WORTH_SLOW_HOLDERS: f64 = 0.8;
 
 /// Plans a step. Also gives the homes of all its variables, having placed those that had none.
 ///
 /// An error is a constraint that cannot be met, something that does not fit, or a shard that is out of reach.
 pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
-    search_for_plan(request).or_else(|error| {
+    search_for_plan(request, 0.0).map(|planned| reconsider_slow_holders(request, planned)).or_else(|error| {
         if request.costs.lags.is_empty() {
             return Err(error);
         }
         // It may fit only with the slow machines.
         let costs = Costs { lags: Default::default(), ..request.costs.clone() };
-        search_for_plan(&Request { costs: &costs, ..*request })
+        search_for_plan(&Request { costs: &costs, ..*request }, 0.0)
     })
 }
 
-fn search_for_plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
+/// New shards that keep off slow machines may crowd the others, or leave a table's part no machine of its own. That can cost a step
+/// far more than the lag would, and for good. So if the lag is short beside the step, forecasts decide.
+fn reconsider_slow_holders(request: &Request, planned: (Plan, Vec<Homes>)) -> (Plan, Vec<Homes>) {
+    let seconds = planned.0.forecast.seconds;
+    let borne_lag = BORNE_SHARE * seconds;
+    let is_admitted = |task: &Task| {
+        let lag = request.costs.lag(task.id.machine);
+        task.spec.kind == TaskKind::Parameter
+            && place::repels_shards(lag, 0.0)
+            && !place::repels_shards(lag, borne_lag)
+    };
+    if !(request.homes.contains(&None) && request.cluster.tasks.iter().any(is_admitted)) {
+        return planned;
+    }
+    let other = search_for_plan(request, borne_lag).ok();
+    other.filter(|(plan, _)| plan.forecast.seconds <= WORTH_SLOW_HOLDERS * seconds).unwrap_or(planned)
+}
+
+fn search_for_plan(request: &Request, borne_lag: f64) -> Result<(Plan, Vec<Homes>), GraphError> {
     let costs = request.costs;
     let links = links::Links::new(request.cluster);
     let cluster = links.island(request.cluster, request.homes);
@@ -75,7 +98,10 @@ fn search_for_plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> 
         _ => Default::default(),
     };
     let search = |placer, is_cautious| {
-        drafter.plan(place::place(&flow, &cluster, request.homes, &shunned, placer, is_cautious)?, None)
+        drafter.plan(
+            place::place(&flow, &cluster, request.homes, &shunned, borne_lag, placer, is_cautious)?,
+            None,
+        )
     };
     // The search knows only roughly what memory a placement takes. If its choice does not fit, a simpler one still may.
     let mut simpler = [Placer::Greedy, Placer::RoundRobin].into_iter().filter(|_| placer == Placer::Cost);

@@ -24,6 +24,7 @@ pub use copies::{MissingCopy, place_copies, standby_beside};
 pub(crate) use repair::repair;
 pub(crate) use rng::Rng;
 use room::Room;
+pub(crate) use room::repels_shards;
 pub use shards::place_shards;
 pub(crate) use shards::{row_bytes, shard_bytes};
 use singles::Setting;
@@ -51,12 +52,13 @@ pub(crate) struct Placement {
     pub free_bytes: Vec<u64>,
 }
 
-/// If `is_cautious`, it allows memory for every tensor at once.
+/// New shards avoid the `shunned` machines, and those that lag by `borne_lag` or more. If `is_cautious`, it allows memory for every tensor at once.
 pub(crate) fn place(
     flow: &Flow,
     cluster: &Cluster,
     homes: &[Option<Homes>],
     shunned: &BTreeSet<MachineId>,
+    borne_lag: f64,
     placer: Placer,
     is_cautious: bool,
 ) -> Result<Placement, GraphError> {
@@ -65,7 +67,7 @@ pub(crate) fn place(
         return Err(GraphError { operation: "step".into(), origin: Origin::default(), message });
     }
     let mut room = Room::new(cluster, Rng::of(placer));
-    room.avoid(flow.costs);
+    room.avoid(flow.costs, borne_lag);
     room.shun_holders(shunned);
     let mut constraints = Constraints::resolve(flow, cluster)?;
     let affinity = affinity::Affinity::find(flow);

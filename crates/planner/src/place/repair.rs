@@ -21,7 +21,7 @@ pub(crate) fn repair(
     if cluster.tasks.is_empty() || homes.iter().flatten().any(|&home| room.position(home).is_none()) {
         return None;
     }
-    room.avoid(flow.costs);
+    room.avoid(flow.costs, 0.0);
     let mut constraints = Constraints::resolve(flow, cluster).ok()?;
     constraints.settle_variables(flow, &room, &homes).ok()?;
     let spreads = replicas::place(flow, &mut room, &mut constraints, Some(precedent)).ok()?;

@@ -11,6 +11,11 @@ use super::Rng;
 use super::constraints::Allowed;
 use crate::{Cluster, Costs, Task};
 
+/// Whether new shards avoid a machine with this lag. They always bear a mild one.
+pub(crate) fn repels_shards(lag: f64, borne_lag: f64) -> bool {
+    lag >= CRAWLING_LAG.as_secs_f64().max(borne_lag)
+}
+
 /// Tasks are known by their positions in the cluster's list.
 pub(super) struct Room<'a> {
     pub cluster: &'a Cluster,
@@ -43,10 +48,10 @@ impl<'a> Room<'a> {
         }
     }
 
-    /// Makes the tasks of slow machines, and those that are too small, a last resort.
-    pub fn avoid(&mut self, costs: &Costs) {
+    /// Makes the tasks of slow machines, and those that are too small, a last resort. Shards do not mind a lag under `borne_lag`.
+    pub fn avoid(&mut self, costs: &Costs, borne_lag: f64) {
         let is_avoided =
-            |id: TaskId| costs.lag(id.machine) >= CRAWLING_LAG.as_secs_f64() || costs.cramped.contains(&id);
+            |id: TaskId| repels_shards(costs.lag(id.machine), borne_lag) || costs.cramped.contains(&id);
         self.is_last_resort = self.cluster.tasks.iter().map(|task| is_avoided(task.id)).collect();
         self.is_slow = self.cluster.tasks.iter().map(|task| costs.lag(task.id.machine) > 0.0).collect();
         self.unsteadiness =

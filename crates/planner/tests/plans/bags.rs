@@ -331,3 +331,24 @@ fn busy_tables_avoid_slow_machines_only_if_the_lag_is_longer_than_their_transfer
         assert_eq!(Vec::from_iter(homes.iter().map(|homes| homes[0].machine.0)), expected);
     }
 }
+
+#[test]
+fn a_slow_machine_gets_a_part_if_its_lag_costs_less_than_sending_that_parts_rows() {
+    let model = Model {
+        replicas: 24,
+        shape: [10_000_000, 256],
+        shards: 4,
+        bags: [1024, 200],
+        reduce: None,
+        cut: Some(5_000_000),
+        ..Model::LONG_BAGS
+    };
+    // The third machine has one task, which is too few for a part.
+    let mut cluster = cluster(7, 24, 3);
+    cluster.tasks.iter_mut().for_each(|task| task.spec.memory_bytes = 16 << 30);
+    for (lag, expected) in [(0.3, [0, 0, 1, 1]), (300.0, [1, 1, 1, 2])] {
+        let costs = Costs { lags: [(MachineId(0), lag)].into(), ..between_hosts() };
+        let (_, homes) = plan_with(&model.step(), &cluster, Placer::Cost, &costs).unwrap();
+        assert_eq!(Vec::from_iter(homes[0].iter().map(|home| home.machine.0)), expected, "{lag} s");
+    }
+}
