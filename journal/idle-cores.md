@@ -72,6 +72,21 @@ Helpers that spin for 300 µs after a job gained nothing that we could tell, and
 **`solo` is in doubt.** With a switch in one build, borrowing won three pairs of eight. It made 4,278 to 5,588 steps a minute, with a median of 4,796, against 4,037 to 7,246 and 5,313.
 With AVX-512, `dlrm` made 7,450 and 9,873 examples a second with all these changes, and 9,159 and 8,339 without. Both need a quiet box.
 
+### On a quiet box
+
+That was a Zen 3 of 32 cores, with `5c797e16` and `24026d52` in turns of 6 to 11 s and no saves. The later one has other changes too.
+
+| Steps a minute | Without borrowing | For 2 million multiply-adds a core |
+|---|---|---|
+| `dlrm` | 86.5, 89.1, 86.6 | 100.0, 96.9, 96.6 |
+| `sequence` | 529, 551, 513 | 549, 566, 539 |
+| `tables` | 480, 474, 463 | 492, 465, 468 |
+| `heavy` | 1,631, 1,643, 1,579 | 1,654, 1,606, 1,645 |
+| `solo` | 3,931 after a slow start, 7,639, 7,539 | 7,249, 7,030, 6,808 |
+| `irregular` | 3,265, 3,389, 3,406 | 3,291, 3,199, 2,903 |
+
+So `dlrm` gained 12% and `sequence` 4%, but `solo` lost 9% and `irregular` 6%. A core is now borrowed only for 32 million, which `dlrm`'s large products have and the others' do not.
+
 ## Denser tiles
 
 These are speed-ups of the kernel alone (`2d1b0697`), as medians of turns of 2 ms between the old code and the new, on all 12 cores at once.

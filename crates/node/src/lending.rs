@@ -12,6 +12,8 @@ use rustix::time::{ClockId, clock_gettime};
 use stepwise_fabric::local::{BusyCores, Seat};
 use stepwise_tensor::idle_cores::{self, Core, Job};
 
+/// A core is borrowed only for about this many multiply-adds, since it is slow to wake. Less made small models slower.
+const LEAST_SHARE: usize = 32 << 20;
 /// The most cores that one task borrows.
 const MOST_BORROWED: usize = 3;
 /// A thread that helps a kernel may wait for this long in all, without a sign that others want its core.
@@ -58,10 +60,13 @@ impl Helpers {
     pub(super) fn new(busy: BusyCores, position: usize) -> Arc<Self> {
         let helpers = Arc::new(Self { busy, position, state: Mutex::default() });
         let own = helpers.clone();
-        idle_cores::lend(Box::new(move |wanted| {
-            own.note_wake();
-            own.find(wanted)
-        }));
+        idle_cores::lend(
+            LEAST_SHARE,
+            Box::new(move |wanted| {
+                own.note_wake();
+                own.find(wanted)
+            }),
+        );
         helpers.note_wake();
         helpers
     }
@@ -74,12 +79,15 @@ impl Helpers {
     /// Counts the calling thread as being at work while it does this, and lets its kernels borrow.
     pub(super) fn beside_main_thread(self: &Arc<Self>, work: impl FnOnce()) {
         let (own, seat) = (self.clone(), self.busy.take_seat(sched_getcpu()));
-        idle_cores::lend(Box::new(move |wanted| {
-            seat.iter().for_each(|seat| seat.note(sched_getcpu()));
-            own.find(wanted)
-        }));
+        idle_cores::lend(
+            LEAST_SHARE,
+            Box::new(move |wanted| {
+                seat.iter().for_each(|seat| seat.note(sched_getcpu()));
+                own.find(wanted)
+            }),
+        );
         work();
-        idle_cores::lend(Box::new(|_| Vec::new()));
+        idle_cores::lend(LEAST_SHARE, Box::new(|_| Vec::new()));
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -186,15 +194,18 @@ mod tests {
         let x = Tensor::from_slice(&[300, 300], &values).unwrap();
         let product = || kernels::matmul(&x, false, &x, false).unwrap();
         let (alone, helpers) = (product(), Helpers::new(BusyCores::new(Segment::create(2).unwrap(), 0), 0));
-        idle_cores::lend(Box::new(move |_| {
-            let (allowed, own) = (sched_getaffinity(None).unwrap(), helpers.clone());
-            let core = eventually(|| helpers.reserve(sched_getcpu(), allowed));
-            assert_eq!(helpers.threads_at_work(), 1);
-            vec![Box::new(move |job| {
-                core(job);
-                eventually(|| (own.threads_at_work() == 0).then_some(()));
-            })]
-        }));
+        idle_cores::lend(
+            2 << 20,
+            Box::new(move |_| {
+                let (allowed, own) = (sched_getaffinity(None).unwrap(), helpers.clone());
+                let core = eventually(|| helpers.reserve(sched_getcpu(), allowed));
+                assert_eq!(helpers.threads_at_work(), 1);
+                vec![Box::new(move |job| {
+                    core(job);
+                    eventually(|| (own.threads_at_work() == 0).then_some(()));
+                })]
+            }),
+        );
         assert!((0..10).all(|_| product() == alone));
     }
 

@@ -13,8 +13,6 @@ use crate::Result;
 use crate::cancel::CancelToken;
 use crate::kernels::Isa;
 
-/// A core is borrowed only for about this many multiply-adds, or as much other work.
-const LEAST_SHARE: usize = 2 << 20;
 /// A kernel waits this long for the last pieces before its thread sleeps, since its core would be slow to wake.
 const LONGEST_SPIN: Duration = Duration::from_micros(500);
 
@@ -26,12 +24,12 @@ pub type Core = Box<dyn FnOnce(Job)>;
 type Work<'a> = &'a (dyn Fn(&dyn Fn() -> bool) + Sync);
 
 thread_local! {
-    static LENDER: RefCell<Option<Lender>> = const { RefCell::new(None) };
+    static LENDER: RefCell<Option<(usize, Lender)>> = const { RefCell::new(None) };
 }
 
-/// Lets this thread's kernels borrow cores.
-pub fn lend(lender: Lender) {
-    LENDER.set(Some(lender));
+/// Lets this thread's kernels borrow cores, each for at least so many multiply-adds or as much other work.
+pub fn lend(least_share: usize, lender: Lender) {
+    LENDER.set(Some((least_share, lender)));
 }
 
 /// A part in one kernel's work. That is `None` once the kernel has ended.
@@ -67,11 +65,11 @@ impl Borrowed {
     /// As many as are idle, and worth waking for so many multiply-adds. Work that gives way to others gets none.
     #[inline]
     pub fn for_effort(effort: usize) -> Self {
-        Self(match (effort / LEAST_SHARE).saturating_sub(1) {
-            0 => Vec::new(),
-            _ if CancelToken::current().is_some_and(|token| token.gives_way()) => Vec::new(),
-            wanted => LENDER.with_borrow(|lender| lender.as_ref().map_or(Vec::new(), |find| find(wanted))),
-        })
+        let gives_way = || CancelToken::current().is_some_and(|token| token.gives_way());
+        Self(LENDER.with_borrow(|lender| match lender {
+            Some((share, find)) if effort / 2 >= *share && !gives_way() => find(effort / share - 1),
+            _ => Vec::new(),
+        }))
     }
 
     /// How many threads will do the work, with this one.

@@ -24,9 +24,10 @@ fn lend(cores: usize, start: impl Fn(Job) + Clone + 'static) -> Rc<Cell<usize>> 
         counted.set(counted.get() + 1);
         start(job)
     };
-    idle_cores::lend(Box::new(move |wanted| {
-        (0..cores.min(wanted)).map(|_| Box::new(core.clone()) as _).collect()
-    }));
+    idle_cores::lend(
+        2 << 20,
+        Box::new(move |wanted| (0..cores.min(wanted)).map(|_| Box::new(core.clone()) as _).collect()),
+    );
     jobs
 }
 

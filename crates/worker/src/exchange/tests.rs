@@ -93,10 +93,13 @@ fn bags_and_sums_keep_their_bits_on_borrowed_cores() {
             .map(Result::unwrap)
     };
     let (alone, (sender, helpers)) = (both(), std::sync::mpsc::channel());
-    stepwise_tensor::idle_cores::lend(Box::new(move |_| {
-        let sender = sender.clone();
-        vec![Box::new(move |job| sender.send(std::thread::spawn(move || job.run(&|| true))).unwrap())]
-    }));
+    stepwise_tensor::idle_cores::lend(
+        2 << 20,
+        Box::new(move |_| {
+            let sender = sender.clone();
+            vec![Box::new(move |job| sender.send(std::thread::spawn(move || job.run(&|| true))).unwrap())]
+        }),
+    );
     assert!(both() == alone);
     assert_eq!(helpers.try_iter().map(|helper| helper.join().unwrap()).count(), 2);
 }
