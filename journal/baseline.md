@@ -10,4 +10,12 @@ start to finish, with three masters, checkpoints and TLS, and with nothing yet t
 
 On the same 6 machines the hand-wired relay made 1,738 steps a minute, and its fused variant 2,375 (one run each).
 
-[docs/performance.md](../docs/performance.md) has the baseline beside the current version.
+On 32 quiet cores of a Zen 3, in turns of 35 s with one checkpoint:
+
+| Commit | Steps a minute |
+|---|---|
+| The baseline | 2,933, 2,794, 2,990 |
+| `1ba85748`, release 0.2 | 2,853, 2,999, 3,299 |
+| `a054268b` | 4,342, 4,395, 4,500 |
+
+The host took more of the cores' time during 0.2's first two runs than during the others.

@@ -86,7 +86,7 @@ The machines were as in the first such run, and the store had 16 of 6 cores. Eac
 | The same on the planner's 2,752 | 917 | 9.0 | 18.5 GB | 0, 73, 92, 89, 67, 86, 81, 82, 90, 103, 69 |
 | A delay of 2, on the planner's 2,736 | 1,275 | 8.6 | 23.4 GB | 0, 88, 127, 128, 128, 122, 93, 95, 93, 128, 146 |
 
-Each save took about 15 s. It cost the delayed job a quarter of its rate meanwhile, which is 13% of a period of 30 s, and the job as it is about 6%. The slowest steps then waited for parameter machines, whose two cores also wrote the parts.
+All three records, of 743, 901 and 1,248 steps, equal their serial replays. Each save took about 15 s. It cost the delayed job a quarter of its rate meanwhile, which is 13% of a period of 30 s, and the job as it is about 6%. The slowest steps then waited for parameter machines, whose two cores also wrote the parts.
 One compute machine was silent for a second in the second run, which paused it for 1.3 s. Fewer machines hardly helped that day, where they had nearly doubled the rate before.
 
 **The run with faults gave no record, through a mistake in our script.** It had each master ask who led, and end itself if it did. One asked late enough to find that it had just been elected, so two of the three were killed, and `sw.fit` waited
@@ -99,3 +99,4 @@ for a majority until we stopped it. Before that, 13 compute machines had lost po
 At `a6462c48`, bfloat16 made 26.2 steps a minute over 153 s with two saves, where it had made 19.6, and 31 before the first save. No epoch ended, and the longest pause was 4.4 s, during a save. The busiest machine sent 82 MB a step.
 
 **Float32 then made only 5.7,** as the second job on that cluster. Its plan sent 560 MB from one parameter machine, where 158 had been measured before, and the planner itself forecast 30 s a step.
+It had kept new shards off a parameter machine that was marked slow. [That was mended](a-ranker-on-slow-links.md) in `fe2da85d`.
