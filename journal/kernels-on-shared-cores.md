@@ -41,7 +41,7 @@ On the quiet Zen 3, one profile before and one after `ad9d5d2d` gave 36.0 and 30
 
 The PyTorch twin of the sequence jobs now has a process for each replica, and keeps its freed memory. That took our lead on `sequence` from 3 times to 1.1. On 4 cores it made 3,079 examples a second, 2,459 with MKL, and 2,936 compiled.
 
-[The ratios in the docs](../docs/performance.md#the-other-jobs) are each job's first pair: `sequence` before these changes, `solo` with some of them, and the rest at `ad9d5d2d`. We meant to time three more.
+The first pairs gave 1.8 for `solo`, 1.1 for both sequence jobs, 1.5 for `gangs`, 1.3 for `heavy` and 0.9 for `irregular`. [A quiet box later gave other ratios](../docs/performance.md#the-other-jobs). Those pairs had `sequence` before these changes, `solo` with some of them, and the rest at `ad9d5d2d`. We meant to time three more.
 But the host then took 26 to 57% of the cores' time wherever we measured that, and nearly all rates fell by half or more:
 
 | Ours over theirs, on the overloaded host | |
