@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from trainer import Trainer, state_after
 from waiting import eventually
 
 import stepwise as sw
+from stepwise._local import executable
 
 
 def code_address(pid):
@@ -29,6 +31,58 @@ def test_the_first_workers_share_one_random_layout_and_no_other_process_has_it()
         eventually(lambda: task_status(cluster, "compute-1")["pid"] not in (0, before))
         others = [cluster.nodes("master")[0].pid, task_status(cluster, "compute-1")["pid"]]
         assert len({shared, *map(code_address, others)}) == 3
+
+
+def stop_and_restart(cluster, agent, how, **options):
+    """Gives the agent's new process."""
+    signals.send(agent.pid, how)
+    eventually(lambda: all(node.pid != agent.pid for node in cluster.nodes("agent")))
+    cluster.restart(agent, wait=True, **options)
+    return next(node.pid for node in cluster.nodes("agent") if node.name == agent.name)
+
+
+def test_drained_and_added_machines_have_the_first_workers_layout_and_crashed_ones_their_own():
+    with sw.local(2, 2, machines=4) as cluster:
+        *drained, killed, running = cluster.nodes("agent")
+        shared = code_address(running.pid)
+        later = [stop_and_restart(cluster, agent, signal.SIGTERM) for agent in drained]
+        assert set(map(code_address, [*later, cluster.add_machine(0, 1).pid])) == {shared}
+        stop_and_restart(cluster, killed, signal.SIGKILL)
+        cluster.restart(running, wait=True)
+        crashed = [node.pid for node in cluster.nodes("agent") if node.name in (killed.name, running.name)]
+        assert len({shared, *map(code_address, crashed)}) == 3
+
+
+def test_a_machine_is_added_though_the_waiting_fork_has_been_killed():
+    with sw.local(1, 1, machines=2) as cluster:
+        supervisor = cluster._supervisor._process.pid
+        children = Path(f"/proc/{supervisor}/task/{supervisor}/children").read_text().split()
+        (waiting,) = set(map(int, children)) - {node.pid for node in cluster.nodes()}
+        signals.send(waiting, signal.SIGKILL)
+        eventually(lambda: not Path(f"/proc/{waiting}").exists())
+        assert cluster.add_machine(0, 1).pid
+
+
+def test_a_node_comes_back_as_another_executable_and_stays_that(tmp_path):
+    other = Path(shutil.copy(executable(), tmp_path))
+    with sw.local(1, 1, machines=2) as cluster:
+        agent = cluster.nodes("agent")[1]
+        with pytest.raises(sw.LaunchError, match="is not an executable"):
+            cluster.restart(agent, executable=tmp_path / "missing")
+        assert cluster.nodes("agent")[1].pid == agent.pid
+        for options in ({"executable": other}, {}):
+            pid = stop_and_restart(cluster, cluster.nodes("agent")[1], signal.SIGTERM, **options)
+            assert other.samefile(f"/proc/{pid}/exe")
+    other.unlink()
+
+
+def test_a_node_comes_back_as_a_release_that_makes_no_forks(tmp_path):
+    earlier = tmp_path / "stepwise"
+    earlier.write_text(f'#!/bin/sh\necho "$1" >> "$0.log"\n[ "$1" = agent ] && exec "{executable()}" "$@"\n')
+    earlier.chmod(0o700)
+    with sw.local(1, 1, machines=2) as cluster:
+        stop_and_restart(cluster, cluster.nodes("agent")[1], signal.SIGTERM, executable=earlier)
+    assert (tmp_path / "stepwise.log").read_text().split() == ["fork-workers", "agent"]
 
 
 @pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP])

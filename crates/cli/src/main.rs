@@ -114,6 +114,7 @@ fn start(arguments: Vec<OsString>) -> ExitCode {
             logs::start_for_probes();
             stepwise_node::run_task().map_err(Into::into)
         }
+        Some(command) if command == process::FORK_COMMAND => process::fork_for_parent(&arguments[2..]),
         _ => parse(arguments).and_then(run),
     };
     outcome.map_or_else(

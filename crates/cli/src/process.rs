@@ -1,11 +1,16 @@
 //! What a process asks of the operating system about itself and its children.
 
+use std::ffi::OsString;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rustix::fs::Mode;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions, WaitStatus};
-use stepwise_node::Forks;
+use stepwise_node::{Forks, Invocation};
+
+/// The hidden command that runs [`fork_for_parent`].
+pub const FORK_COMMAND: &str = "fork-workers";
 
 /// Allows as many open files as may be had. The usual 1,024 is too few for a master of a large cluster.
 pub fn raise_open_files_limit() {
@@ -24,6 +29,19 @@ pub fn fork(count: usize) -> std::io::Result<Forks> {
     raise_open_files_limit();
     keep_files_private();
     Forks::new(count, crate::start)
+}
+
+/// Has their executable make so many more, if they are running out. This process must [adopt orphans](adopt_orphans).
+pub fn replenish(forks: &mut Forks, executable: &Path, count: usize) {
+    let arguments = vec![executable.into(), FORK_COMMAND.into(), count.to_string().into()];
+    // An earlier release cannot, and its workers are then executed one by one.
+    let _ = forks.replenish(&Invocation { path: executable.into(), arguments, ..Invocation::default() });
+}
+
+/// The other end of [`replenish`].
+pub fn fork_for_parent(arguments: &[OsString]) -> anyhow::Result<()> {
+    let count = arguments.first().and_then(|count| count.to_str()?.parse().ok());
+    Ok(fork(count.context("this command is only for local clusters")?)?.hand_over()?)
 }
 
 /// Has the kernel kill this process, even while it is frozen, when `parent` ends.

@@ -6,11 +6,13 @@
 //!
 //! Only a process with one thread can fork safely. So the forks are made first of all, before any credentials are read, and each waits to be
 //! told its command. A process that is started once they are used up, as a replacement is, executes the file afresh.
+//! A parent that wants more has its last fork make them, and adopts them.
 //!
 //! The forks' main threads may draw the same keys for a `RandomState`, so whatever must be unique or secret there comes from the kernel.
 #![allow(unsafe_code)]
 
 use std::ffi::OsString;
+use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -23,7 +25,7 @@ use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags,
 };
-use rustix::process::{Pid, PrctlMmMap};
+use rustix::process::{Pid, PrctlMmMap, WaitOptions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +35,8 @@ const MOST_FILES: usize = 3;
 /// The executable's `main`, given its command line.
 pub type Main = fn(Vec<OsString>) -> ExitCode;
 
-/// One run of this executable.
+/// One run of this executable. A local cluster may send one to a fork of the next release, so a change to it needs a new name for the
+/// helper's command.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Invocation {
     /// A path to the executable.
@@ -73,6 +76,37 @@ impl Forks {
         // They are used in the order of their ids, as if each had been started in its turn.
         forks.0.reverse();
         Ok(forks)
+    }
+
+    /// Unless it has a fork to spare, runs `helper`, which must make more and [hand them over](Self::hand_over). The helper is the last
+    /// fork if there is one, so that the layout stays the same. The caller must adopt orphans, since that is how they become its children.
+    pub fn replenish(&mut self, helper: &Invocation) -> io::Result<()> {
+        if self.0.len() > 1 {
+            return Ok(());
+        }
+        let ((ours, theirs), null) = (UnixStream::pair()?, File::options().write(true).open("/dev/null")?);
+        let helper = self.start(helper, [theirs.as_fd(), null.as_fd(), null.as_fd()])?;
+        drop(theirs);
+        let receive_all = || {
+            let (count, []): (usize, _) = receive(&ours)?;
+            let receive_one = |_| {
+                let (pid, [socket]) = receive(&ours)?;
+                Ok((Pid::from_raw(pid).ok_or(io::ErrorKind::InvalidData)?, socket.into()))
+            };
+            (0..count).map(receive_one).collect::<io::Result<_>>()
+        };
+        let forks = receive_all();
+        drop(ours);
+        rustix::io::retry_on_intr(|| rustix::process::waitpid(Some(helper), WaitOptions::empty()))?;
+        self.0 = forks?;
+        Ok(())
+    }
+
+    /// Gives these to the parent, which is in [`Self::replenish`]. This process must then end.
+    pub fn hand_over(self) -> io::Result<()> {
+        let parent = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        send(&parent, &self.0.len(), &[])?;
+        self.0.iter().try_for_each(|(pid, socket)| send(&parent, &pid.as_raw_pid(), &[socket.as_fd()]))
     }
 
     /// Starts a child with this standard input, output and error. The caller must reap it.
@@ -158,12 +192,18 @@ pub(super) fn receive<M: DeserializeOwned, const N: usize>(
 ) -> io::Result<(M, [OwnedFd; N])> {
     let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_FILES))];
     let (mut control, mut length) = (RecvAncillaryBuffer::new(&mut room), [0; size_of::<usize>()]);
-    rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut length)], &mut control, RecvFlags::CMSG_CLOEXEC)?;
-    let Some(RecvAncillaryMessage::ScmRights(files)) = control.drain().next() else {
-        return Err(io::ErrorKind::UnexpectedEof.into());
+    let received = rustix::net::recvmsg(
+        socket,
+        &mut [IoSliceMut::new(&mut length)],
+        &mut control,
+        RecvFlags::CMSG_CLOEXEC,
+    )?;
+    let files = match control.drain().next() {
+        Some(RecvAncillaryMessage::ScmRights(files)) => Vec::from_iter(files),
+        _ if received.bytes == length.len() => Vec::new(),
+        _ => return Err(io::ErrorKind::UnexpectedEof.into()),
     };
-    let files =
-        Vec::from_iter(files).try_into().map_err(|_| io::Error::other("some open files did not arrive"))?;
+    let files = files.try_into().map_err(|_| io::Error::other("some open files did not arrive"))?;
     let mut bytes = vec![0; usize::from_ne_bytes(length)];
     socket.read_exact(&mut bytes)?;
     Ok((postcard::from_bytes(&bytes).map_err(io::Error::other)?, files))

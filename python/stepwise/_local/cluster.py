@@ -194,14 +194,16 @@ class LocalCluster:
         address = self.status()["leader"]
         return next(node for node in self.nodes("master") if node.address == address)
 
-    def restart(self, node: Node | str, wait: bool = False) -> None:
+    def restart(self, node: Node | str, wait: bool = False, *, executable: Folder | None = None) -> None:
         """Starts a master or an agent again with the same name, address and folder, killing it if need be.
 
         With `wait`, returns only when the leader has seen an agent's tasks come up. Tasks need no such call:
-        their agent restarts them.
+        their agent restarts them. With `executable`, the node runs that `stepwise` from now on, as after an
+        upgrade.
         """
         name = node if isinstance(node, str) else node.name
-        self._supervisor.order({"restart": name})
+        path = None if executable is None else str(Path(executable).absolute())
+        self._supervisor.order({"restart": {"name": name, "executable": path}})
         if wait and name not in {master.name for master in self.nodes("master")}:
             self._wait_for(name)
 

@@ -1,5 +1,6 @@
 //! Starting, restarting and stopping a local cluster's processes.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
@@ -22,6 +23,8 @@ use crate::tasks::Offers;
 /// A real master has cores of its own. Among more machines than this, it would get too small a share of one box's
 /// to hold its term, so they give way to it.
 const MACHINES_BESIDE_MASTERS: usize = 100;
+/// How many forks a local cluster makes for an agent that is added, or that comes back from a drain: one to be it, and one to make the next.
+const LATER_FORKS: usize = 2;
 
 #[derive(Args, Clone)]
 pub struct Options {
@@ -53,9 +56,9 @@ pub struct Options {
 }
 
 impl Options {
-    /// The processes that [`Cluster::start`] will make its agents of.
+    /// The processes that [`Cluster::start`] will make its agents of, and one to make more.
     pub fn fork_agents(&self) -> anyhow::Result<Forks> {
-        Ok(process::fork(self.size.layout()?.len())?)
+        Ok(process::fork(self.size.layout()?.len() + 1)?)
     }
 }
 
@@ -91,6 +94,18 @@ pub struct Node {
     log: PathBuf,
     #[serde(skip)]
     flags: Vec<String>,
+    /// What it runs, unless that is the supervisor's own executable.
+    #[serde(skip)]
+    executable: Option<PathBuf>,
+    /// Whether its last life ended in any way but a drain.
+    #[serde(skip)]
+    has_crashed: bool,
+}
+
+impl Node {
+    fn new(role: Role, name: String, address: String, log: PathBuf, flags: Vec<String>) -> Self {
+        Self { role, name, address, pid: None, data: None, log, flags, executable: None, has_crashed: false }
+    }
 }
 
 /// The processes of a cluster, which end when this is dropped. It must stay on the main thread.
@@ -105,7 +120,8 @@ pub struct Cluster {
     node_credentials: Option<PathBuf>,
     nodes: Vec<Node>,
     ports: Ports,
-    forks: Forks,
+    /// The processes that agents are made of, by executable.
+    forks: BTreeMap<PathBuf, Forks>,
     _lock: File,
 }
 
@@ -127,7 +143,7 @@ impl Cluster {
             folder,
             record,
             ports,
-            forks,
+            forks: [(std::env::current_exe()?, forks)].into(),
             _lock,
         };
         (0..cluster.record.masters.len()).try_for_each(|index| cluster.add_master(index))?;
@@ -149,7 +165,7 @@ impl Cluster {
             flags.push("--no-parameter-tasks".into());
         }
         let (address, log) = (self.record.masters[index].clone(), self.folder.log(&name));
-        self.nodes.push(Node { role: Role::Master, name, address, pid: None, data: Some(data), log, flags });
+        self.nodes.push(Node { data: Some(data), ..Node::new(Role::Master, name, address, log, flags) });
         self.spawn(self.nodes.len() - 1)
     }
 
@@ -170,14 +186,15 @@ impl Cluster {
         flags.extend(self.read_roots.iter().map(|root| format!("--read-root={root}")));
         flags.extend(machine.spare.then(|| "--spare".into()).into_iter().chain(self.offers.flags()));
         let (name, address, log) = (machine.name.clone(), self.ports.any()?, self.folder.log(&machine.name));
-        self.nodes.push(Node { role: Role::Agent, name, address, pid: None, data: None, log, flags });
+        self.nodes.push(Node::new(Role::Agent, name, address, log, flags));
         self.spawn(self.nodes.len() - 1)
     }
 
     fn spawn(&mut self, index: usize) -> anyhow::Result<()> {
         let node = &mut self.nodes[index];
         let log = self.folder.open_log(&node.name)?;
-        let path = std::env::current_exe()?.into_os_string();
+        let executable = node.executable.clone().map_or_else(std::env::current_exe, Ok)?;
+        let path = executable.clone().into_os_string();
         let flags = node
             .flags
             .iter()
@@ -191,8 +208,13 @@ impl Cluster {
             // A group of its own holds an agent's tasks too, and keeps the terminal's Ctrl-C from reaching them.
             leads_group: true,
         };
-        // A master gains nothing from the workers' layout of memory, and has one of its own.
-        let forks = if node.role == Role::Agent { &mut self.forks } else { &mut Forks::default() };
+        // A master gains nothing from the workers' layout of memory, and has one of its own. So has an agent that has crashed, or crashing
+        // it again and again could reveal the others'.
+        let mut forks = &mut Forks::default();
+        if node.role == Role::Agent && !node.has_crashed {
+            forks = self.forks.entry(executable.clone()).or_default();
+            process::replenish(forks, &executable, LATER_FORKS);
+        }
         let child = forks.start(&invocation, [File::open("/dev/null")?.as_fd(), log.as_fd(), log.as_fd()]);
         let child = child.with_context(|| format!("cannot start {}", node.name))?;
         node.pid = Some(child.as_raw_pid());
@@ -227,11 +249,18 @@ impl Cluster {
         self.add_agent(&machine).map(|()| machine.name)
     }
 
-    /// Starts a master or an agent again as it was, first killing it if it still runs.
-    pub fn restart(&mut self, name: &str) -> anyhow::Result<()> {
+    /// Starts a master or an agent again, first killing it if it still runs. Given an executable, it runs that from now on.
+    pub fn restart(&mut self, name: &str, executable: Option<PathBuf>) -> anyhow::Result<()> {
         let index = self.nodes.iter().position(|node| node.name == name);
         let index = index.with_context(|| format!("there is no master or agent named '{name}'"))?;
-        if let Some(pid) = self.nodes[index].pid.take().and_then(Pid::from_raw) {
+        let node = &mut self.nodes[index];
+        if let Some(path) = executable {
+            let can_run = path.is_file() && rustix::fs::access(&path, rustix::fs::Access::EXEC_OK).is_ok();
+            ensure!(can_run, "{} is not an executable", path.display());
+            node.executable = Some(path);
+        }
+        if let Some(pid) = node.pid.take().and_then(Pid::from_raw) {
+            node.has_crashed = true;
             kill_process_group(pid, Signal::KILL)?;
             rustix::process::waitpid(Some(pid), rustix::process::WaitOptions::empty())?;
         }
@@ -240,9 +269,9 @@ impl Cluster {
 
     /// Notes the nodes that have ended, and gives their names. They stay down until they are restarted.
     pub fn reap(&mut self) -> Vec<String> {
-        let ended = std::iter::from_fn(process::reap).filter_map(|(pid, _)| {
+        let ended = std::iter::from_fn(process::reap).filter_map(|(pid, status)| {
             let node = self.nodes.iter_mut().find(|node| node.pid == Some(pid.as_raw_pid()))?;
-            node.pid = None;
+            (node.pid, node.has_crashed) = (None, status.exit_status() != Some(0));
             Some(node.name.clone())
         });
         ended.collect()

@@ -1,5 +1,6 @@
 //! Watching over a local cluster until it is told to stop, or no one is left to want it.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
@@ -33,7 +34,7 @@ pub struct Supervision {
 #[serde(rename_all = "snake_case")]
 enum Order {
     Describe,
-    Restart(String),
+    Restart { name: String, executable: Option<PathBuf> },
     AddMachine { parameter_tasks: usize, compute_tasks: usize, spare: bool },
 }
 
@@ -132,7 +133,7 @@ async fn serve(cluster: &mut Cluster, controlled: bool) -> anyhow::Result<()> {
 fn obey(cluster: &mut Cluster, order: &str) -> anyhow::Result<serde_json::Value> {
     Ok(match serde_json::from_str(order)? {
         Order::Describe => json!(cluster.describe()),
-        Order::Restart(name) => json!(cluster.restart(&name)?),
+        Order::Restart { name, executable } => json!(cluster.restart(&name, executable)?),
         Order::AddMachine { parameter_tasks, compute_tasks, spare } => {
             json!(cluster.add_machine(parameter_tasks, compute_tasks, spare)?)
         }
