@@ -1,17 +1,21 @@
 """Small runs of each benchmark, the data that they train on, and that --verify can fail."""
 
+import contextlib
 import dataclasses
 import json
 import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
 import pytest
+from waiting import eventually
 
 import stepwise as sw
+from stepwise._local import executable
 from stepwise.bench import BENCHMARKS, Options, churn, harness
 from stepwise.bench.__main__ import main
 from stepwise.bench.clicks import FEATURES, Clicks, GraphDraws, NumpyDraws, zipf_ranks
@@ -269,6 +273,28 @@ def test_a_rolling_restart_of_every_node_loses_no_step_and_equals_its_replay(cap
     found = json.loads(capsys.readouterr().out.splitlines()[-1])
     assert (found["verified"], found["lost_steps"], found["copies"]) == (True, 0, 2)
     assert set(found["pauses_s"]) == {"master", "parameter", "compute"}
+
+
+def test_a_rolling_upgrade_brings_every_node_back_as_the_other_executable(tmp_path):
+    other = tmp_path / "stepwise"
+    other.write_text(f'#!/bin/sh\nUPGRADED=1 exec "{executable()}" "$@"\n')
+    other.chmod(0o700)
+    options = Options("larkspur", 2, 1, 3, masters=1, rolling=True, upgrade_to=str(other), seconds=1)
+
+    def is_upgraded(node):
+        with contextlib.suppress(OSError):
+            return b"UPGRADED=1" in Path(f"/proc/{node.pid}/environ").read_bytes()
+
+    with open_site(options) as site, churn.churn(site, time.monotonic(), []):
+        eventually(lambda: all(map(is_upgraded, site.cluster.nodes("master") + site.cluster.nodes("agent"))))
+
+
+def test_an_upgrade_needs_an_executable_and_a_rolling_restart(capsys):
+    with pytest.raises(SystemExit):
+        main(["larkspur", "--rolling", "--upgrade-to="])
+    assert "is not an executable" in capsys.readouterr().err
+    assert main(["larkspur", f"--upgrade-to={executable()}"]) == 1
+    assert "--upgrade-to is for --rolling" in capsys.readouterr().err
 
 
 def test_churn_replaces_what_it_kills_loses_no_step_and_equals_its_replay(capsys, monkeypatch):

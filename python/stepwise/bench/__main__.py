@@ -5,6 +5,7 @@ from __future__ import annotations
 import argparse
 import dataclasses
 import json
+import os
 import sys
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -23,6 +24,12 @@ def _number(kind: type, allowed: Callable[[Any], bool], wanted: str) -> Callable
         return value
 
     return number
+
+
+def _executable(path: str) -> str:
+    if not (os.path.isfile(path) and os.access(path, os.X_OK)):
+        raise argparse.ArgumentTypeError(f"'{path}' is not an executable")
+    return path
 
 
 COUNT = _number(int, lambda n: n > 0, "1 or more")
@@ -134,6 +141,7 @@ def parser() -> argparse.ArgumentParser:
         help="restart every machine and master in turn, with SIGTERM, over 300 s unless told; "
         "with --connect, that is up to you",
     )
+    add("--upgrade-to", type=_executable, metavar="FILE", help="what the nodes of --rolling come back as")
     add("--final-save", action="store_true", help="save once more, after the timed run")
     add("--verify", action="store_true", help="replay serially, and compare every fetch and variable")
     add("--hash", action="store_true", help="give a hash of the final variables, as nights and --verify do")

@@ -58,9 +58,8 @@ def churn(site: Site, began: float, struck: list[Strike]) -> Iterator[None]:
     assert site.options.time_limit is not None, "a night of churn has a time limit"
     with ThreadPoolExecutor(1 + MOST_JOINING) as threads:
         night = _Churn(site.cluster, began, site.options.seed, threads)
-        striking = threads.submit(
-            night.roll if site.options.rolling else night.run, site.options.time_limit, struck
-        )
+        strike = partial(night.roll, site.options.upgrade_to) if site.options.rolling else night.run
+        striking = threads.submit(strike, site.options.time_limit, struck)
         try:
             yield
         finally:
@@ -87,8 +86,8 @@ class _Churn:
         self._replacements: list[Future[None]] = []
         self.over = threading.Event()
 
-    def roll(self, length: float, struck: list[Strike]) -> None:
-        kinds = restart_in_turn(self._cluster, self._began, length, self.over)
+    def roll(self, executable: str | None, length: float, struck: list[Strike]) -> None:
+        kinds = restart_in_turn(self._cluster, self._began, length, self.over, executable)
         struck.extend(Strike(time.monotonic() - self._began, kind) for kind in kinds)
 
     def run(self, length: float, struck: list[Strike]) -> None:

@@ -62,6 +62,7 @@ class Options:
     faults: bool = False
     churn: bool = False
     rolling: bool = False
+    upgrade_to: str | None = None
     final_save: bool = False
     verify: bool = False
     hash: bool = False
@@ -75,6 +76,8 @@ class Options:
     def __post_init__(self) -> None:
         if self.delay and self.name not in DELAYED:
             raise InvalidRequest(f"--delay is for {', '.join(DELAYED)}, and not for {self.name}")
+        if self.upgrade_to is not None and (not self.rolling or self.connect is not None):
+            raise InvalidRequest("--upgrade-to is for --rolling, on a cluster that the benchmark starts")
         if self.name in ("dlrm", "tables"):
             object.__setattr__(self, "input", "parquet")
         if (self.hostile or self.has_strikes) and self.copies is None:

@@ -14,11 +14,12 @@ POLL_SECONDS = 0.1
 
 
 def restart_in_turn(
-    cluster: sw.LocalCluster, began: float, seconds: float, over: threading.Event
+    cluster: sw.LocalCluster, began: float, seconds: float, over: threading.Event, executable: str | None
 ) -> Iterator[str]:
     """Gives each node a like share of the time, and yields its kind as it is told to stop.
 
     A node stays away for a quarter of its share. The next waits until no shard lacks a copy.
+    Each comes back as `executable`, if there is one.
     """
 
     def wait_until(is_so: Callable[[], bool]) -> None:
@@ -38,8 +39,15 @@ def restart_in_turn(
         send_signal([node.pid], signal.SIGTERM)
         wait_until(has_stopped(node))
         over.wait(share / 4)
-        cluster.restart(node, wait=True)
-        wait_until(lambda: not any(it["missing_copies"] for it in cluster.status()["workspaces"]))
+        cluster.restart(node, wait=True, executable=executable)
+        wait_until(lambda: _is_whole(cluster))
+
+
+def _is_whole(cluster: sw.LocalCluster) -> bool:
+    try:
+        return not any(it["missing_copies"] for it in cluster.status()["workspaces"])
+    except sw.Unavailable:  # A lone master lets nobody in until it has read the store.
+        return False
 
 
 def _in_order(cluster: sw.LocalCluster) -> list[tuple[str, sw.Node]]:
