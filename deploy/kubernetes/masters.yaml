@@ -29,7 +29,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      # A node has no handler for SIGTERM, and is safe to kill at any moment.
+      # A master ends within a quarter of a second of SIGTERM, and is safe to kill at any moment.
       terminationGracePeriodSeconds: 1
       securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
       affinity:

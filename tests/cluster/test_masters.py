@@ -120,6 +120,36 @@ def expect_rollback_to(counter: Counter, saved: int) -> None:
     counter.run(20)
 
 
+def terminate(cluster: sw.LocalCluster, master: Node) -> None:
+    signals.send(master.pid, signal.SIGTERM)
+    eventually(lambda: all(node.pid != master.pid for node in cluster.nodes("master")))
+
+
+def test_a_leader_passes_the_lead_on_at_sigterm_and_ends_even_if_nobody_takes_it() -> None:
+    with sw.local(2, 2, machines=2, masters=3) as cluster:
+
+        def has_passed_the_lead_on() -> bool:
+            """On a starved host the lead can move by itself, or the time can run out."""
+            leader = cluster.leader()
+            earlier = {node.log: len(node.log.read_text()) for node in cluster.nodes("master")}
+            terminate(cluster, leader)
+            load.await_progress()
+            said = "".join(log.read_text()[length:] for log, length in earlier.items())
+            cluster.restart(leader)
+            await_three_voters(cluster)
+            return "passing the lead on" in said and "the leader is gone" not in said
+
+        with Load(cluster) as load:
+            eventually(has_passed_the_lead_on)
+        leader = cluster.leader()
+        followers = [node.pid for node in cluster.nodes("master") if node.name != leader.name]
+        for pid in followers:
+            signals.send(pid, signal.SIGSTOP)
+        terminate(cluster, leader)
+        for pid in followers:
+            signals.send(pid, signal.SIGCONT)
+
+
 @pytest.mark.parametrize("tls", [False, True])
 def test_each_leader_in_turn_is_killed_and_returns_on_a_bad_disk(tls: bool, tmp_path: Path) -> None:
     with sw.local(2, 2, machines=2, masters=3, tls=tls) as cluster, Load(cluster) as load:

@@ -10,7 +10,7 @@ use crate::disk::{Disk, Label, OldLog, off_thread};
 use crate::format::Format;
 use crate::incarnation::{Incarnation, JoinMode, leads, silence};
 use crate::rpc::{PeerStatus, Stage};
-use crate::types::{IncarnationId, random_id};
+use crate::types::{IncarnationId, Metrics, random_id};
 use crate::{Error, Leadership, Machine, Result, failover, member_slots};
 
 /// How to run one member.
@@ -165,6 +165,17 @@ impl<M: Machine> Node<M> {
             && let Some(successor) = member_slots::successor(&incarnation.metrics())
         {
             let _ = incarnation.raft.trigger().transfer_leader(successor).await;
+        }
+    }
+
+    /// [Gives up the lead](Self::give_up_the_lead), and waits until another member has it. That may never be, if the successor fails.
+    pub async fn pass_on_the_lead(&self) {
+        let Ok(incarnation) = self.incarnation() else { return };
+        if member_slots::successor(&incarnation.metrics()).is_some() {
+            tracing::info!("passing the lead on");
+            self.give_up_the_lead().await;
+            let is_led = |metrics: &Metrics| metrics.current_leader.is_some_and(|id| id != incarnation.id);
+            let _ = incarnation.raft.wait(None).metrics(is_led, "another member leads").await;
         }
     }
 

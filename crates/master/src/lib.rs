@@ -19,6 +19,7 @@ mod coordinator_thread;
 mod golden;
 mod leader_term;
 mod link;
+mod notice;
 mod planners;
 mod predecessor;
 mod replicated;
@@ -79,7 +80,9 @@ pub fn run(config: MasterConfig) -> Result<(), Error> {
     runtime()?.block_on(async {
         let listener = Listener::bind(&config.listen, config.security.clone(), config.insecure).await;
         let mut listener = listener.map_err(|error| Error::Listen(config.listen.clone(), error))?;
-        match serve(open(config, &mut listener).await?, listener).await {}
+        let master = open(config, &mut listener).await?;
+        notice::pass_on_the_lead_at_sigterm(master.node.clone())?;
+        match serve(master, listener).await {}
     })
 }
 
