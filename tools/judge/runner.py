@@ -9,7 +9,7 @@ from judge.checks.site import SiteRules
 from judge.faults import SCHEDULES
 from judge.options import Options
 from judge.record import Record, pack
-from judge.scenarios import SCENARIOS
+from judge.scenarios import ON_S3, SCENARIOS
 from judge.scenarios.stage import Stage
 from judge.site import Site
 from judge.workload import working
@@ -22,6 +22,7 @@ def options_for(workloads: list[str], **given: Any) -> Options:
         workloads = list(dict.fromkeys(["chains", *workloads]))
     implied = {"seconds": 0} if given.get("least_faults") else {}
     given |= {"copies": 2} if given.get("survivable") else {}
+    given |= {"s3": True} if given.get("faults") in ON_S3 else {}
     implied |= {"faults": "outside", "links": False, "s3": False} if given.get("connect") else {}
     return Options(workloads, **WORKLOADS[workloads[0]].defaults | implied | given)
 

@@ -5,6 +5,7 @@ Each starts its own cluster. In most, `chains` and any other workloads of the ru
 
 from . import (
     catalog,
+    cores,
     datasets,
     half_faults,
     hostile,
@@ -17,12 +18,14 @@ from . import (
     operations,
     outputs,
     room,
+    slow_stores,
     stores,
     transfers,
 )
 
 MODULES = (
     catalog,
+    cores,
     datasets,
     half_faults,
     hostile,
@@ -35,7 +38,9 @@ MODULES = (
     operations,
     outputs,
     room,
+    slow_stores,
     stores,
     transfers,
 )
 SCENARIOS = {scenario.__name__: scenario for module in MODULES for scenario in module.SCENARIOS}
+ON_S3 = {scenario.__name__ for scenario in slow_stores.SCENARIOS}
