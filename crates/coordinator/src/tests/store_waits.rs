@@ -131,6 +131,23 @@ fn a_small_save_does_not_wait_for_one_write_that_straggles() {
     assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "{outcome:?}");
 }
 
+/// The worker's tests show that a task writes a late part again after 2 s, which is imitated here.
+#[test]
+fn nor_for_a_part_of_the_save_ahead_of_it() {
+    let (mut world, mut client) = busy();
+    let mut other = world.client("other");
+    world.saves = Some(Vec::new());
+    world.send(&mut other, Request::Save);
+    let straggling = world.saves.take().unwrap();
+    assert!(!straggling.is_empty());
+    let call = world.send(&mut client, Request::Save);
+    world.pass(seconds(2));
+    straggling.into_iter().for_each(|(machine, order)| world.chore(machine, order));
+    world.pass(seconds(8));
+    let outcome = world.reply(&client, call);
+    assert!(matches!(outcome, Some(Ok(Reply::Saved(_)))), "{outcome:?}");
+}
+
 #[test]
 fn nor_for_an_index() {
     let (mut world, mut client) = busy();
