@@ -395,6 +395,21 @@ fn a_large_initializer_stays_out_of_the_log_and_each_shard_gets_its_own_rows() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: late_part_outlives_its_dropped_workspace")]
+fn a_part_that_lands_after_its_workspace_was_dropped_is_deleted() {
+    let (mut world, mut client) = half_saved();
+    let parts = paths(&world, "/parts/");
+    world.call(&mut client, Request::DropWorkspace).unwrap();
+    world.pass(seconds(5));
+    assert!(!parts.is_empty() && paths(&world, "/parts/").is_empty());
+    world.store.extend(parts.into_iter().map(|path| (path, Vec::new())));
+    world.pass(seconds(3600));
+    world.elect();
+    world.pass(seconds(60));
+    assert!(paths(&world, "/parts/").is_empty(), "known issue: late_part_outlives_its_dropped_workspace");
+}
+
+#[test]
 fn a_dropped_workspace_leaves_only_a_tombstone_and_never_comes_back() {
     let (mut world, mut client) = half_saved();
     let before = world.store.clone();
