@@ -112,7 +112,7 @@ fn start(arguments: Vec<OsString>) -> ExitCode {
     let outcome = match arguments.get(1) {
         Some(command) if command == "task" => {
             logs::start_for_probes();
-            stepwise_node::run_task().map_err(Into::into)
+            stepwise_node::run_task(|| mimalloc::collect(true)).map_err(Into::into)
         }
         Some(command) if command == process::FORK_COMMAND => process::fork_for_parent(&arguments[2..]),
         _ => parse(arguments).and_then(run),

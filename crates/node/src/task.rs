@@ -31,6 +31,9 @@ const ORDINARY_WAIT: Duration = Duration::from_millis(20);
 /// A task that has worked for this long since it woke no longer keeps its cohort's results from the agent.
 const LONGEST_WORK_IN_COHORT: Duration = Duration::from_micros(500);
 
+/// A task has its allocator give pages back to the system once its shards have freed this much of their old rows.
+const LEAST_PURGED_BYTES: usize = 2 << 20;
+
 /// What an agent sends to a new task, with the machine's shared memory and the event that wakes the agent.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Setup {
@@ -45,8 +48,8 @@ pub(super) struct Setup {
     pub(super) read_roots: Vec<String>,
 }
 
-/// Runs a task until its agent goes away.
-pub fn run_task() -> Result<(), WorkerError> {
+/// Runs a task until its agent goes away. `purge` has the process's allocator give its free pages back to the system.
+pub fn run_task(purge: fn()) -> Result<(), WorkerError> {
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))
         .map_err(io::Error::from)?;
     // systemd and Slurm signal every process, and the agent needs its tasks until it is drained.
@@ -67,7 +70,7 @@ pub fn run_task() -> Result<(), WorkerError> {
     stepwise_tensor::limit_tensor_bytes(usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX));
     let waits = Waits::default();
     keep_beating(segment, setup.region, MainThreadWatch::new(waits.clone(), signals.clone()))?;
-    let mut process = TaskProcess::new(setup, pool, signals, waits)?;
+    let mut process = TaskProcess::new(setup, pool, signals, waits, purge)?;
     loop {
         process.turn()?;
     }
@@ -137,6 +140,9 @@ struct TaskProcess {
     bulk: Throttle<TaskOutput>,
     next_slow_read: Instant,
     waits: Waits,
+    purge: fn(),
+    /// What shards have freed since that was last called.
+    unpurged_bytes: usize,
 }
 
 impl TaskProcess {
@@ -145,6 +151,7 @@ impl TaskProcess {
         pool: RegionPool,
         signals: Arc<TaskSignals>,
         waits: Waits,
+        purge: fn(),
     ) -> Result<Self, WorkerError> {
         let waker = Waker::from(signals.clone());
         let (segment, ringer, region, speed) =
@@ -177,6 +184,8 @@ impl TaskProcess {
             bulk: Throttle::new(Instant::now()),
             next_slow_read: Instant::now(),
             waits,
+            purge,
+            unpurged_bytes: 0,
         })
     }
 
@@ -200,7 +209,18 @@ impl TaskProcess {
             self.next_slow_read = started + started.elapsed() * PARTS_FOR_SLOW_READS;
             self.speak()?;
         }
+        self.give_back_memory();
         self.begin_bulk_transfer()
+    }
+
+    /// The allocator looks for pages to give back only while it is being used, and steps take their memory from elsewhere.
+    fn give_back_memory(&mut self) {
+        self.unpurged_bytes += self.task.take_released_bytes();
+        if self.unpurged_bytes >= LEAST_PURGED_BYTES && !self.task.is_ready() {
+            self.unpurged_bytes = 0;
+            self.signals.finish();
+            (self.purge)();
+        }
     }
 
     fn slow_read_delay(&self) -> Option<Duration> {

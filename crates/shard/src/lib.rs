@@ -75,6 +75,8 @@ pub struct Shard {
     snapshot_room: VecDeque<(Version, Reservation)>,
     /// Empty unless there are `writes`.
     spare_room: SpareRoom,
+    /// See [`Self::take_released_bytes`].
+    released_bytes: usize,
 }
 
 struct Write {
@@ -123,6 +125,7 @@ impl Shard {
             unsent: None,
             snapshot_room: VecDeque::new(),
             spare_room: SpareRoom::default(),
+            released_bytes: 0,
         }
     }
 
@@ -170,6 +173,11 @@ impl Shard {
             self.snapshots.iter().filter(|kept| kept.is_optional == is_optional).map(Snapshot::bytes).sum()
         };
         (listed * size_of::<usize>() + of_snapshots(false), of_snapshots(true))
+    }
+
+    /// How much the snapshots that folds have ended since the last call had taken from the allocator.
+    pub fn take_released_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.released_bytes)
     }
 
     /// Reserves what its snapshots will take once a write of so many listed `rows`, which makes `version`, is folded.
@@ -428,8 +436,10 @@ impl Shard {
                 return true;
             }
             kept.is_optional = !kept.is_pinned(watermark);
-            !kept.is_optional
-                || is_restore_point(kept, watermark, self.changes.start()) && kept.fits_in(limit)
+            let is_wanted = !kept.is_optional
+                || is_restore_point(kept, watermark, self.changes.start()) && kept.fits_in(limit);
+            self.released_bytes += if is_wanted { 0 } else { kept.bytes_ever_kept() };
+            is_wanted
         });
         if let Some((version, rows)) = self.saved
             && let Some(snapshot) = self.snapshots.iter_mut().find(|kept| kept.version == version)

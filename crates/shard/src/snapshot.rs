@@ -42,6 +42,8 @@ pub(super) struct Snapshot {
     held_chunks: usize,
     layout: Layout,
     kept_rows: usize,
+    /// How many it had kept of the rows that it has forgotten.
+    forgotten_rows: usize,
     /// Whether nothing pins it, and it is kept only so that a rollback can go back to it.
     pub(super) is_optional: bool,
 }
@@ -81,6 +83,7 @@ impl Snapshot {
             held_chunks: 0,
             layout,
             kept_rows: 0,
+            forgotten_rows: 0,
             is_optional: false,
         }
     }
@@ -105,6 +108,11 @@ impl Snapshot {
             + self.made_blocks * size_of::<Block>()
             + self.held_chunks * self.layout.chunk_memory()
             + self.kept_rows * size_of::<u16>()
+    }
+
+    /// The size of all the rows that it has ever kept. Its blocks' chunks share pages, so few of those are free before it has ended.
+    pub(super) fn bytes_ever_kept(&self) -> usize {
+        (self.kept_rows + self.forgotten_rows) * self.layout.width
     }
 
     /// The most that [`Self::bytes`] can grow by, if so many of the shard's rows are overwritten.
@@ -149,6 +157,7 @@ impl Snapshot {
         let passed = self.blocks.iter_mut().take(row / BLOCK_ROWS).skip(self.first_row / BLOCK_ROWS);
         for block in passed.filter_map(Option::take) {
             self.kept_rows -= block.rows.len();
+            self.forgotten_rows += block.rows.len();
             self.made_blocks -= 1;
             self.held_chunks -= block.full_chunks.len() + 1;
         }

@@ -106,6 +106,8 @@ pub struct Task {
     lagging: LaggingCopies,
     /// Watermarks that shards have yet to hear of. During a save they then copy old rows, so that waits with the chores.
     unfolded: Vec<(WorkspaceId, Watermark)>,
+    /// See [`Self::take_released_bytes`].
+    released_bytes: usize,
     entering: BTreeMap<WorkspaceId, Entering>,
     outputs: Vec<TaskOutput>,
 }
@@ -341,6 +343,11 @@ impl Task {
         self.chores.save_budget()
     }
 
+    /// How much memory its shards have freed since the last call, that they had kept for saves, reads and rollbacks.
+    pub fn take_released_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.released_bytes)
+    }
+
     /// Whether any step is in flight here.
     pub fn has_steps(&self) -> bool {
         !self.executor.is_empty()
@@ -529,7 +536,9 @@ impl Task {
         let mut own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
         let mut budget = self.executor.thresholds().old_rows_budget;
         let is_done = own.all(|((_, id), shard)| {
-            shard.fold_within(&watermark.for_shard(id.variable, shard.rows()), &mut budget)
+            let is_done = shard.fold_within(&watermark.for_shard(id.variable, shard.rows()), &mut budget);
+            self.released_bytes += shard.take_released_bytes();
+            is_done
         });
         if is_done && watermark.pins.is_empty() && watermark.saving.is_empty() {
             self.chores.drop_paused_saves(workspace);
