@@ -31,9 +31,6 @@ const CLASSES: usize = class_of(LARGEST_BLOCK).0 + 1;
 /// No block takes more than one part in so many of the space.
 const LEAST_BLOCKS: usize = 32;
 
-/// Each class's free blocks are dealt to this many lists in turn, so that as many can be on their way to the cache.
-const LANES: usize = 4;
-
 /// The most freed blocks that are fetched ahead when a task wakes.
 const REMEMBERED_BLOCKS: usize = 64;
 
@@ -64,7 +61,7 @@ struct Lists {
     size_limit: Cell<usize>,
     fresh: Cell<*mut u8>,
     fresh_bytes: Cell<usize>,
-    free: [Cell<[*mut Link; LANES]>; CLASSES],
+    free: [Cell<*mut Link>; CLASSES],
     /// The low halves of the addresses of some blocks freed since the last [`warm_up`], by a hash of those. The rest are zero.
     freed: [Cell<u32>; REMEMBERED_BLOCKS],
 }
@@ -75,7 +72,7 @@ thread_local! {
             size_limit: Cell::new(0),
             fresh: Cell::new(null_mut()),
             fresh_bytes: Cell::new(0),
-            free: [const { Cell::new([null_mut(); LANES]) }; CLASSES],
+            free: [const { Cell::new(null_mut()) }; CLASSES],
             freed: [const { Cell::new(0) }; REMEMBERED_BLOCKS],
         }
     };
@@ -172,11 +169,10 @@ impl Lists {
 
     #[inline]
     fn pop(&self, class: usize) -> Option<*mut u8> {
-        let [block, second, third, fourth] = self.free[class].get();
+        let block = self.free[class].get();
         // SAFETY: a listed block holds a link.
-        let fifth = unsafe { block.as_ref() }?.next;
-        self.free[class].set([second, third, fourth, fifth]);
-        [second, third, fourth, fifth].into_iter().for_each(|coming| prefetch_far(coming));
+        self.free[class].set(unsafe { block.as_ref() }?.next);
+        prefetch_far(self.free[class].get());
         Some(block.cast())
     }
 
@@ -184,10 +180,8 @@ impl Lists {
     /// As for [`Commons::add_stray`].
     #[inline]
     unsafe fn push(&self, block: *mut Link, class: usize) {
-        let [first, second, third, next] = self.free[class].get();
-        self.free[class].set([block, first, second, third]);
         // SAFETY: every block has room for a link.
-        unsafe { block.write(Link { next, class }) };
+        unsafe { block.write(Link { next: self.free[class].replace(block), class }) };
         self.freed[block.addr() / LINE % REMEMBERED_BLOCKS].set(block.addr() as u32);
     }
 
