@@ -68,3 +68,25 @@ trouble. The longest pause was 1.75 s.
 
 `stepwise simulate --hot` adds a hot spot, which in most seeds wanders, to the other kinds. The first 30,000 seeds had
 21,959 cuts among 159,263 faults, and no violation. Joins are far rarer there than cuts.
+
+## The first seconds, and the plan afterwards
+
+**Problem.** Runs of 12 s, start included, kept only 71 to 77% of the plain rate, against a target of 85%. The leader's log and `--explain` showed two causes.
+
+- **The cut came at step 63.** A trace's steps are launched behind the 16 in flight, so each of the two traces took about 32. The second is there to rule out an odd batch, but one trace has three steps.
+  Now one is enough if a task has ten times the others' load, and its bytes in each step are over half of those in any other.
+- **The agents made the shards' sums again.** The planner charged each *shard* for borrowing the frames, and most tasks now had two. So it judged that [tasks should not sum](one-frame-each-way.md). But a task borrows them once.
+
+These are runs of 400 steps at full size, with no saves, in turns on 8 cores of a shared Zen 5 with `STEPWISE_ISA=avx2`. That is half as many steps as 12 s has on 32 cores.
+
+| | Before | After | No hot shard |
+|---|---|---|---|
+| Steps a minute | 1,269, 1,425, 1,363 | 1,404, 1,564, 1,484 | 1,592, 1,803, 1,632 |
+| Of the plain run beside it | 80, 79, 84% | 88, 87, 91% | |
+| The step of the cut, which only the first change moves | 63, 64, 63 | 31, 31, 31 | |
+| Parameter agents' core-ms a step, which both move | 59, 58, 60 | 56, 51, 53 | 47, 43, 46 |
+
+The two changes' rates were not timed apart. On 120 tasks for 12 s, the runs differed by more than any gain: 5,833, 6,342 and 6,547 before, 6,339, 6,589 and 6,048 after, and 6,528, 7,067 and 6,267 with no hot shard.
+
+**What is left.** The offcuts are copied while the new plan is made. If the plan is ready first, 16 more steps run on the hot task, and the move takes 1.2 s where it would take 0.1. That happened in one run of
+three. Holding steps back would mend it here, but would be a long pause for a large shard or a slow link, so we did not.
