@@ -5,7 +5,7 @@
 ## Restarts and upgrades
 
 `stepwise bench larkspur --rolling` sends every node SIGTERM in turn. At full size on 32 cores of their own, at `1f324731`, [it kept 87% and churn 92%](../docs/bad-night.md#preemptible-machines).
-That restarted a node every 3 s, where the default is 4.7 s, and ended before the last of the 63 had had its turn. An upgrade has not been run at that size.
+That restarted a node every 3 s, where the default is 4.7 s, and ended before the last of the 63 had had its turn.
 
 The runs below had 120 tasks on 15 machines and 8 cores, and restarted a node every 4 s. For an upgrade, the nodes came back as the made-up next release of `scripts/rehearse-upgrade`.
 Compilers kept the rest of the box busy, and the calm rate itself drifted by more than the 10% in question. No run lost a step.
@@ -21,7 +21,54 @@ A restart every 2.9 s on 30 machines made 3,264 steps a minute, and a calm run s
 
 `scripts/rehearse-upgrade` packs seven restarts into 10 s, and kills the leader where an operator would stop it. It kept 88%, 66% and 92% on the same box.
 
-A leader's restart is the longest pause. Of its 0.3 s, 0.2 s is the followers' wait before they stand, though its port already refuses them. Passing the lead on at SIGTERM would save that, and was not built.
+A leader's restart is the longest pause. Of its 0.3 s, 0.2 s is the followers' wait before they stand, though its port already refuses them. The leader [now passes the lead on](#passing-the-lead-on).
+
+## Where the steps went
+
+A roll of 300 s at full size kept 89%. We expected the pauses to be the cause, but a compute machine's turn has none. The largest single cost was one that stayed after the roll had ended.
+
+**Method.** The box's speed drifted twofold within a run. So a calm cluster and a rolling one ran at the same time on the same 6 cores, each with 120 tasks on 30 machines and shards of 20 MB, and we compared their steps for a second of processor time.
+A node's turn of 4.4 s then has under half the steps that it has on 32 cores, so whatever costs a fixed amount for each turn counts over twice. Idle time in pauses does not count at all. Each row is one run.
+
+| Restarted agents | Before | During | After |
+|---|--:|--:|--:|
+| Executed afresh, each with its own address layout | 1.01 | 0.85 | 0.91 |
+| Forks that share a second layout | 0.99 | 0.87 | 0.97 |
+| **Forks with the first workers' layout** | 1.00 | 0.89 | 1.00 |
+
+A local cluster's first workers [share one layout](waking-tasks-together.md#one-layout-for-all-workers), and the roll undid that machine by machine. Real machines share no cores, so they never had that gain to lose, and this change does nothing for them.
+
+The supervisor now keeps one more fork, which makes two whenever an agent is added or comes back from a drain: one to be the agent, and one to make the next. The supervisor adopts them. If that fork has been killed, the executable makes new ones.
+An agent that crashed or was killed is still executed afresh, so crashing one again and again still reveals nothing of the others' layout.
+
+Rolling side by side on 5 cores, the new build made 8.4, 5.4 and 5.1% more steps for its processor time than the old. In the calm 8 s before the roll they differed by 5.9, 1.4 and 1.0%, which shows the noise.
+Beside a calm cluster on those 5 cores of a much busier box, with only about 55 steps in a turn, the new build made 85, 85 and 83% of its steps over the whole run, and 0.79 for its processor time during the last of those rolls.
+
+What is left costs a fixed amount for each turn. In a profile with a quarter of the steps a turn of the full-size job, of about 15 points lost, streaming copies and faulting in their memory took about 8, planning 2, and running new plans unfused about 2.
+None of these was built:
+
+| Option | Estimated gain at full size | Why not |
+|---|--:|---|
+| Leave a parameter machine empty when it returns, for the next drain to fill | 2% | Each shard would move once and not twice. But the job would lack one parameter machine throughout, which may cost more where links are the limit |
+| Level homes and standbys in one round | 0.6% | It is less than our runs differ |
+| Fuse a new plan by the shapes that the last one saw | 0.5% | The same |
+
+## Passing the lead on
+
+At SIGTERM a leader has Raft transfer the lead, and ends once another has it, or after 0.25 s. The wait has a thread of its own, so a stuck master still ends.
+With a counter on 12 machines, in nine restarts of each build in turns, steps paused for 0.23 to 0.37 s before, and 0.08 to 0.15 s after. That is only 0.2% of a roll's rate. On starved cores, where the agents' handshakes take most of the pause, it hardly showed.
+
+## Upgrading the main job
+
+`--upgrade-to` has the nodes come back as another executable, and `scripts/build-next-release` builds one with changed messages. Beside one calm cluster, a restart kept 0.82 and an upgrade 0.78, in one run.
+While the versions were mixed, encoding and decoding took 1.9% of the processor time, against 0.9%, so CBOR was left alone. We put the rest down to two executables sharing the same cores, as two layouts do above, but did not isolate that.
+
+With all 480 tasks on 60 machines, shards of 5 MB and only 6 cores, all 63 nodes were upgraded in 320 s. None of 6,240 steps was lost, the longest pause was 0.43 s, and the rate was about 85% of that in its first 20 s.
+Its serial replay was given up after 13 minutes on one core.
+
+## A quarter of the machines very slow
+
+The main job ran on 56 tasks, and three of its twelve compute machines were stopped for 0.4 s at a time. In three runs it made 155, 168 and 161 steps a second before, and 150, 155 and 157 from 3 to 5 s after. It was near those rates after 1.5 s.
 
 ## Levelling
 
