@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import multiprocessing
 import os
 import signal
@@ -42,7 +43,7 @@ RateDuring = Callable[[Callable[[], object]], float]
 
 
 def bulk(options: Options) -> dict[str, Any]:
-    """Reads, feeds, fetches, exports, moves, new copies and a recovery, beside the loopback and the disk."""
+    """Reads, feeds, fetches, exports, moves, copies, a recovery and a fork, beside the loopback and the disk."""
     options = options.with_size(4, 4, 8)
     with open_site(options) as site, tempfile.TemporaryDirectory(dir=options.data) as folder:
         figures = _Figures(benchmark=options.name)
@@ -113,12 +114,12 @@ def _second_copy(figures: _Figures, session: sw.RemoteSession, like: sw.Variable
 
 
 def _from_the_store(figures: _Figures, cluster: sw.LocalCluster, like: sw.VariableInfo, folder: str) -> None:
-    """`stepwise export`, and the time from killing every task that holds a table until it can be read."""
+    """`stepwise export`, a fork, and the time from killing a table's tasks until it can be read."""
     size, table = _bytes_of(like), sw.Graph().variable("t", like.shape, init=1.0, shards=like.shards)
     with cluster.session("stored") as session:
         rows = np.linspace(0, like.shape[0] - 1, 4 * like.shards).astype(np.int64)
         session.read(table, rows)
-        session.save(full=True)
+        checkpoint, forks = session.save(full=True), itertools.count()
         parts = sorted(Path(cluster.store).glob("workspaces/stored-*/parts/*/*"))
         read_speed = functools.partial(disk.read_speed, parts, 8)
 
@@ -131,12 +132,21 @@ def _from_the_store(figures: _Figures, cluster: sw.LocalCluster, like: sw.Variab
                 os.kill(pid, signal.SIGKILL)
             session.read(table, rows)
 
+        def fork_speed() -> float:
+            began = time.monotonic()
+            with cluster.session(f"fork-{next(forks)}", fork=("stored", checkpoint)) as fork:
+                fork.read("t", rows)
+                seconds = time.monotonic() - began
+                fork.drop_workspace()
+            return size / seconds
+
         figures.measure(
             "store_export",
             lambda: size / _seconds_to_write(folder, export),
             lambda: 1 / (1 / read_speed() + 1 / disk.write_speed(folder, size, 4)),
         )
         figures.measure("recovery", lambda: size / _seconds(recover), read_speed)
+        figures.measure("fork", fork_speed, read_speed)
         session.drop_workspace()
 
 
