@@ -95,11 +95,6 @@ impl Outbox {
         self.unconfirmed.push((self.position(), Effect::Reply(caller.connection, caller.call, reply)));
     }
 
-    /// The same, for an answer that rests only on records that are durable already.
-    pub fn reply_from_durable(&mut self, caller: Caller, reply: Reply) {
-        self.unconfirmed.push((self.durable, Effect::Reply(caller.connection, caller.call, Ok(reply))));
-    }
-
     pub fn refuse(&mut self, caller: Caller, error: Error) {
         self.reply(caller, Err(error));
     }

@@ -141,10 +141,6 @@ impl ChoreBatches {
         self.chores.get(&chore).map(|&(_, id, _)| id)
     }
 
-    pub fn has_outstanding(&self, id: ChoreBatchId) -> bool {
-        self.chore_batches[&id].outstanding > 0
-    }
-
     /// How many shards a chore batch concerns.
     pub fn shards_in(&self, id: ChoreBatchId) -> usize {
         self.chore_batches[&id].shard_chores.len()

@@ -39,7 +39,6 @@ const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);
 pub(super) struct Reads {
     snapshots: BTreeMap<SnapshotId, Snapshot>,
     under_way: Vec<Read>,
-    round_began: Duration,
 }
 
 /// Which shards keep their part of a cut while steps go on.
@@ -127,15 +126,6 @@ impl Snapshots {
         pins.sort_unstable_by_key(|(ticket, variable, rows)| (*ticket, *variable, rows.start, rows.end));
         pins.dedup();
         pins
-    }
-
-    pub fn is_peek_round_under_way(&self, now: Duration) -> bool {
-        let age = now - self.reads.round_began;
-        age < Duration::from_millis(5)
-            && self.reads.under_way.iter().any(|read| {
-                matches!(read.pinned, Pinned::Nothing)
-                    && read.chore_batch.is_some_and(|it| self.chore_batches.has_outstanding(it))
-            })
     }
 
     /// Whose read a chore is for.
@@ -265,9 +255,7 @@ impl Snapshots {
                     read.shard_chores(&declaration.variable.sharding(), cx.settings.inline_bytes);
                 self.chore_batches.start(cx, self.id, shard_chores, Patience::new(cx.now))
             });
-            if read.chore_batch.replace(chore_batch).is_none() && matches!(read.pinned, Pinned::Nothing) {
-                self.reads.round_began = cx.now;
-            }
+            read.chore_batch = Some(chore_batch);
             if matches!(read.pinned, Pinned::Nothing) && self.chore_batches.has_missed_version(chore_batch) {
                 Probe::PeekCameTooLate.hit();
                 self.chore_batches.cancel(cx, chore_batch);
@@ -281,10 +269,7 @@ impl Snapshots {
                 }
                 Some(outcome) => {
                     let answer = |shard_chores| answer(&read.rows, &declaration.variable, shard_chores);
-                    match outcome.and_then(answer) {
-                        Ok(reply) if read.bytes > 0 => cx.out.reply_from_durable(read.caller, reply),
-                        outcome => cx.out.reply(read.caller, outcome),
-                    }
+                    cx.out.reply(read.caller, outcome.and_then(answer));
                 }
             }
         }

@@ -40,11 +40,6 @@ impl Workspace {
             if self.plans.is_compiling_before(caller) || !self.steps.has_room_for_barrier(session) {
                 return Turn::Passed;
             }
-            if matches!(request, stepwise_protocol::client::Request::Peek(..))
-                && self.snapshots.is_peek_round_under_way(cx.now)
-            {
-                return Turn::Passed;
-            }
             let is_ready = self.can_perform(cx, request);
             if let Some(barrier) = self.steps.place_barrier(session, is_ready) {
                 self.perform(cx, barrier);
