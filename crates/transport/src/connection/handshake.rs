@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::{Connection, ReadAhead, Stream};
+use super::{Connection, Stream};
 use crate::handshake_limiter::{AGENT, HandshakeLimiter};
 use crate::hello::{self, Verdict};
 use crate::web::{self, Visitor};
@@ -61,7 +61,6 @@ impl Connection {
                     socket.write_u8(AGENT).await?;
                 }
                 let connector = tokio_rustls::TlsConnector::from(tls.client.clone());
-                let socket = ReadAhead::new(socket);
                 let mut stream = connector.connect(Tls::server_name(), socket).await.map_err(dial_error)?;
                 (hello::ask(&mut stream, service).await?, Stream::Tls(Box::new(stream.into())))
             }
@@ -112,7 +111,6 @@ impl Connection {
         }
         tls.refresh().await;
         let attempt = handshake_limiter.begin(address.ip(), first == [AGENT]).await.ok_or(Error::Closed)?;
-        let socket = ReadAhead::new(socket);
         let mut stream = tokio_rustls::TlsAcceptor::from(tls.server.clone()).accept(socket).await?;
         let peer = Peer::from_certificates(stream.get_ref().1.peer_certificates())?;
         attempt.succeed();

@@ -1,7 +1,6 @@
 //! A connection: the `handshake` that makes one, and the `sender` and `receiver` into which it is split.
 
 mod handshake;
-mod read_ahead;
 mod receiver;
 mod sender;
 #[cfg(test)]
@@ -16,7 +15,6 @@ use tokio::net::TcpStream;
 
 pub(crate) use self::handshake::{Arrival, HANDSHAKE_TIMEOUT};
 pub use self::handshake::{connect, connect_with, next_connection_number};
-use self::read_ahead::ReadAhead;
 pub use self::receiver::Receiver;
 pub use self::sender::Sender;
 use crate::{Delivery, EarlyArrivals, Encoding, Peer, Service};
@@ -47,7 +45,7 @@ pub struct Connection {
 
 enum Stream {
     Plain(TcpStream),
-    Tls(Box<tokio_rustls::TlsStream<ReadAhead<TcpStream>>>),
+    Tls(Box<tokio_rustls::TlsStream<TcpStream>>),
 }
 
 impl Connection {
@@ -75,7 +73,7 @@ impl Connection {
     fn socket(&self) -> &TcpStream {
         match &self.stream {
             Stream::Plain(socket) => socket,
-            Stream::Tls(stream) => &stream.get_ref().0.socket,
+            Stream::Tls(stream) => stream.get_ref().0,
         }
     }
 
@@ -84,7 +82,7 @@ impl Connection {
     pub fn move_to_this_runtime(&mut self) {
         let socket = match &mut self.stream {
             Stream::Plain(socket) => socket,
-            Stream::Tls(stream) => &mut stream.get_mut().0.socket,
+            Stream::Tls(stream) => stream.get_mut().0,
         };
         if let Ok(moved) = socket.as_fd().try_clone_to_owned().and_then(|fd| TcpStream::from_std(fd.into())) {
             *socket = moved;
@@ -97,7 +95,7 @@ fn plain_halves(socket: TcpStream) -> (Reader, Writer) {
     (Box::new(reader), Box::new(writer))
 }
 
-fn tls_halves(stream: tokio_rustls::TlsStream<ReadAhead<TcpStream>>) -> (Reader, Writer) {
+fn tls_halves(stream: tokio_rustls::TlsStream<TcpStream>) -> (Reader, Writer) {
     let (reader, writer) = tokio::io::split(stream);
     (Box::new(reader), Box::new(writer))
 }
