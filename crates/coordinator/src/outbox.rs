@@ -92,7 +92,12 @@ impl Outbox {
 
     /// Answers once a quorum has also confirmed this leader, so that a deposed one says nothing stale.
     pub fn reply(&mut self, caller: Caller, reply: Result<Reply, Error>) {
-        self.unconfirmed.push((self.position(), Effect::Reply(caller.connection, caller.call, reply)));
+        self.reply_as_of(self.position(), caller, reply);
+    }
+
+    /// The same, for an answer that tells of no change after the record at this [position](Self::position).
+    pub fn reply_as_of(&mut self, position: u64, caller: Caller, reply: Result<Reply, Error>) {
+        self.unconfirmed.push((position, Effect::Reply(caller.connection, caller.call, reply)));
     }
 
     pub fn refuse(&mut self, caller: Caller, error: Error) {

@@ -69,6 +69,8 @@ struct Read {
     rows: Rows,
     bytes: u64,
     chore_batch: Option<ChoreBatchId>,
+    /// The log's position when its chores began. It begins again if its rows' versions change.
+    log_position: u64,
 }
 
 impl Reads {
@@ -233,6 +235,7 @@ impl Snapshots {
             rows,
             bytes,
             chore_batch: None,
+            log_position: cx.out.position(),
         });
         Ok(())
     }
@@ -251,6 +254,7 @@ impl Snapshots {
             }
             let declaration = entry.declaration.clone();
             let chore_batch = read.chore_batch.unwrap_or_else(|| {
+                read.log_position = cx.out.position();
                 let shard_chores =
                     read.shard_chores(&declaration.variable.sharding(), cx.settings.inline_bytes);
                 self.chore_batches.start(cx, self.id, shard_chores, Patience::new(cx.now))
@@ -269,7 +273,11 @@ impl Snapshots {
                 }
                 Some(outcome) => {
                     let answer = |shard_chores| answer(&read.rows, &declaration.variable, shard_chores);
-                    cx.out.reply(read.caller, outcome.and_then(answer));
+                    match outcome.and_then(answer) {
+                        // During training there is always a later record, and waiting for it would take another sync of the log.
+                        rows @ Ok(Reply::Rows(_)) => cx.out.reply_as_of(read.log_position, read.caller, rows),
+                        other => cx.out.reply(read.caller, other),
+                    }
                 }
             }
         }

@@ -4,9 +4,10 @@ use stepwise_protocol::client::{CallId, Error, NEWS, Reply, Request};
 use stepwise_protocol::control::Report;
 use stepwise_protocol::parcel::{DepotAnswer, DepotRequest, Item, Layout, ParcelId, Purpose};
 use stepwise_protocol::{Rows, Ticket};
-use stepwise_tensor::DType;
+use stepwise_tensor::{DType, Tensor};
 
 use super::world::{Client, PARAMETER, World, seconds};
+use crate::Input;
 
 const PARCEL: ParcelId = ParcelId(77);
 
@@ -80,4 +81,29 @@ fn a_snapshot_of_some_rows_pins_only_their_shards() {
     assert_eq!(pins, [vec![Ticket(1)], vec![], vec![]]);
     let mut read = |rows| world.call(&mut client, Request::Read(snapshot, "v".into(), Rows::Range(rows)));
     assert!(read(0..2).is_ok() && matches!(read(1..3), Err(Error::Invalid(_))));
+}
+
+#[test]
+fn a_small_read_waits_for_the_record_of_a_step_only_if_it_sees_that_step() {
+    for sees_step in [false, true] {
+        let (mut world, mut trainer) = started();
+        let mut reader = world.client("reader");
+        world.submit(&mut trainer, "next");
+        let launch = world.take_launches().remove(0);
+        let peek = Request::Peek("v".into(), Layout { dtype: DType::I64, shape: vec![4] }, Rows::Range(0..1));
+        world.stalled = Some(Vec::new());
+        world.agents[PARAMETER].stalled = (!sees_step).then(Vec::new);
+        world.stage(&launch);
+        let read = world.send(&mut reader, peek);
+        world.wake(PARAMETER);
+        assert!(!world.stalled.as_ref().unwrap().is_empty(), "the step's record is on its way");
+        assert_eq!(world.reply(&reader, read), None, "the leader has yet to be confirmed");
+        world.input(Input::Confirmed);
+        if sees_step {
+            assert_eq!(world.reply(&reader, read), None);
+            world.release_log();
+        }
+        let row = Tensor::from_slice(&[1], &[if sees_step { 200_i64 } else { 100 }]).unwrap();
+        assert_eq!(world.reply(&reader, read), Some(Ok(Reply::Rows(row))));
+    }
 }
