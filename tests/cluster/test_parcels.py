@@ -54,6 +54,19 @@ def test_they_arrive_whole_and_the_leader_handles_none_of_their_bytes(cluster):
     assert written() - before < VALUES.nbytes
 
 
+def test_a_large_fetch_can_be_changed_and_shares_its_memory_with_no_other(cluster):
+    x = sw.Graph().input("x", VALUES.shape, "int64")
+    with cluster.session("own") as session:
+        step = session.compile([x, x])
+        changed, twin = step.run({"x": VALUES})
+        changed += 1
+        tail = twin[1:]
+        del twin
+        for scale in range(4):
+            assert np.array_equal(step.run({"x": scale * VALUES})[0], scale * VALUES)
+    assert np.array_equal(changed, VALUES + 1) and np.array_equal(tail, VALUES[1:])
+
+
 def test_a_client_whose_agent_never_answers_goes_by_way_of_the_leader(tmp_path):
     network = Loopback()
     master, deaf = f"{network.add_host()}:{PORT}", network.add_host()

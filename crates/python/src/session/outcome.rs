@@ -28,7 +28,10 @@ pub(super) fn plain<'py>(py: Python<'py>, value: &impl Serialize) -> PyResult<Bo
 /// What a reply holds, without its name.
 pub(super) fn value(py: Python<'_>, outcome: Outcome) -> PyResult<Bound<'_, PyAny>> {
     match outcome.map_err(|error| exception(py, error))? {
-        Reply::Committed(step, fetches) => (step.0, arrays(py, &fetches)?).into_bound_py_any(py),
+        Reply::Committed(step, fetches) => {
+            let arrays: PyResult<Vec<_>> = fetches.into_iter().map(|it| super::rows::view(py, it)).collect();
+            (step.0, arrays?).into_bound_py_any(py)
+        }
         Reply::Losses(losses) => records_of(py, losses),
         Reply::Rows(rows) => super::rows::view(py, rows),
         Reply::Traced(mut trace) => {
