@@ -22,7 +22,7 @@ use crate::{FromTask, StreamMessage};
 /// A piece is at least this share of its shard, within limits, so that a large shard is not held up by long round trips.
 const PIECES_A_SHARD: usize = 2048;
 /// The largest piece in which a shard is streamed to a new copy.
-const MOST_PIECE_BYTES: usize = 1 << 20;
+const MOST_PIECE_BYTES: usize = 512 << 10;
 /// About how long a step's transfer waits behind the pieces of new copies, on a link that they fill.
 const QUEUE_DELAY: Duration = Duration::from_millis(20);
 /// The least and the most that a task keeps in flight toward new copies. Each stream may have one piece in any case.
