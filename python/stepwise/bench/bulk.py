@@ -43,7 +43,7 @@ RateDuring = Callable[[Callable[[], object]], float]
 
 
 def bulk(options: Options) -> dict[str, Any]:
-    """Reads, feeds, fetches, exports, moves, copies, a recovery and a fork, beside the loopback and the disk."""
+    """Reads, feeds, fetches, exports, moves, new copies, a recovery and a fork, beside the hardware."""
     options = options.with_size(4, 4, 8)
     with open_site(options) as site, tempfile.TemporaryDirectory(dir=options.data) as folder:
         figures = _Figures(benchmark=options.name)
