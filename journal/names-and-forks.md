@@ -98,6 +98,17 @@ These are for a dense table in four shards, after 20 small saves. Old and new ra
 | 1.2 GB, after | 1.01 | 1.71 to 2.70 | 0.67 to 1.28 |
 
 So a fork reads half as much, which counts where the store's bandwidth is the limit, but **no gain in time was shown on a disk**, and it still took two to three restores. With the store in memory, 1.2 GB took 0.71 to 2.20 s where it had taken 2.13 to 3.17 s, beside restores of 0.64 to 1.25 s. Only four of those runs were in turn.
-The links are the first suspect: each syncs a file and a folder, and they share twelve places with the reads. That has not been profiled.
+The links are the first suspect: each syncs a file and a folder, and they share twelve places with the reads.
+
+They were timed later, on six otherwise idle cores, against the time from killing a table's tasks until it can be read. The disk was shared.
+
+| Seconds | Fork | Fork with every `fsync` skipped | Recovery |
+|---|---|---|---|
+| 0.16 GB, at a load of about 30 (medians) | 0.080 | 0.080 | 0.068 |
+| 1.6 GB, the same | 0.59 | 0.60 | 0.50 |
+| 1.6 GB, beside a run of all the tests | 0.66 to 1.69 | 0.51 to 1.51 | 0.56 to 0.66 |
+
+So a fork costs about 1.2 loads on a calm disk, and its syncs matter only on a busy one, where it costs 1.5 to 2. Giving it 32 places, or linking after all the reads, gained nothing in either case.
+The syncs stay, since a file system without a journal needs the file's own for its count of links. `stepwise bench bulk` now times a fork.
 
 At the end of each `names` and `named-backups` seed, the oldest and newest checkpoints go into a real folder, and the deltas between them must give the full exports.

@@ -74,3 +74,28 @@ though their threads share one interpreter with the trainer's. `larkspur --input
 | The same | From buffers on huge pages | 0.92 | 1.39 |
 
 These are single medians of three from 8 cores of a box whose load was over 100. Chunks of 2, 4 or 8 MB gained no more than the runs differ. A gigabyte read still costs 3.5 to 4 core-seconds, of which copies are the largest part.
+
+## A third pass
+
+These are from six cores of a Zen 5 that ran nothing else. Its other cores had a load of 20 to 160 and shared the disk, and the same move drifted from 125 to 218 ms within two minutes.
+So moves were timed on several clusters that were all up, one move on each in turn. The rest are three alternate runs of `stepwise bench bulk --shard-mb 40`, unless the row says otherwise.
+
+| Change | Before | After | Verdict |
+|---|---|---|---|
+| A large fetch becomes its NumPy array without a copy (GB/s, fetches of 1.6 MB) | 0.89, 0.89, 0.80 | 1.12, 1.45, 1.40 | Kept |
+| A small read waits for the log only as far as its own rows, and not for later steps (reads a second, of 2,000 asked for) | 1,843, 1,848, 1,882 | 1,952, 1,990, 1,968 | Kept |
+| A stream's pieces are 512 KiB, for 1 MiB (ms for 400 MB, two medians of nine) | 209, 181 | 194, 159 | Kept. The middle halves of the runs did not overlap. It does nothing at 40 MB |
+| Pieces of 256 KiB | 209 | 195 | No better, and slower at 40 MB |
+| A window of 24 MiB, for 8 | 209 | 192 | It takes more memory, and one of 16 MiB added nothing to the smaller pieces |
+| Four threads get a new copy's pages, for one | 209 | 215 | No gain |
+| A buffer of 128 KiB under TLS | 217, 180 | 209, 181 | No gain, nor for feeds. The commit is "Read ahead of TLS while a long message arrives" |
+| Small reads begin in rounds, to share wake-ups (reads a second, and the share that steps kept, in one run each) | 2,008 and 71% | 1,727 and 75% | It loses reads. The commit is "Try beginning small reads in rounds" |
+
+**A wrong guess.** rustls reads its socket 4 KiB at a time, which looked like the largest cost. In a move's profile, copies take a third of the busy time, the cipher 8% and the checksum 3%.
+
+**Small reads still cost steps a quarter of their rate on six cores,** with or without the change. The job alone takes four of them. At about 2,000 reads a second, the leader's thread takes 0.2 of a core more, the agents' links to it 0.16, and the readers' client threads 0.24,
+before their interpreter is counted. Each read wakes three threads on every parameter machine, and the masters for a confirmation. Five percent of six cores is 150 µs a read, which needs reads that do not pass through the leader. With cores to spare it has not been measured.
+
+**Moves and second copies of 40 MB get only about a third of the loopback.** The first between two machines also pays for handshakes and for the first touches of buffers, and each ends with two epochs.
+At 400 MB a move got 61% and 63%, and a second copy 60% and 23%. Touching 400 MB of fresh memory ran at anything from 0.5 to 33 GB/s on this virtual machine, which is the likely cause of the slow runs.
+A move of 400 MB during training got 38% and 39%. It ends before its throttle's first rest, and steps had half their rate meanwhile.
