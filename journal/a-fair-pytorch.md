@@ -45,3 +45,13 @@ The join was about 2 s of that gain. Switching off the tracer's `tensor_meta` ga
 
 A later profile of 100 tables had no peak: half is the exporter's first trace, a third its decompositions, and much of both is SymPy's reasoning about 200 lengths. On a busy Zen 5, loading took 16 to 18 s of processor time.
 A larger cache for SymPy (16.6 s), leaving out its test of monotonic signs (16.2) and declaring at the start that all features have one batch size (20) gained nothing. Compiling and running the step take 0.4 s.
+
+`scripts/check-torch load TABLES` now times it, to the first committed training step. With Python's compiled files cached, single runs took 5.6 s for 8 tables, and 12.6 and 13.9 s for 100.
+Without that cache, on an overloaded box, 100 tables took 18 s of processor and 400 took 70. The shares of a profile of those 100 were:
+
+| First trace | Decompositions | Imports that the exporter makes | The untraced run | Garbage collection | Graph and first step |
+|---|---|---|---|---|---|
+| 36% | 27% | 11% | 10% | About 9% | 3% |
+
+With no garbage collection at all, processor time fell from 11.6 s to 10.0, in one run each. Leaving out `tensor_meta` as well gave 10.7. A load can only put collection off, so we kept neither.
+**The target of 10 s is still missed with 100 tables.** What might meet it is to keep each feature's operations, which have rules already, out of the second trace.
