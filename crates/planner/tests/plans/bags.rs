@@ -352,3 +352,63 @@ fn a_slow_machine_gets_a_part_if_its_lag_costs_less_than_sending_that_parts_rows
         assert_eq!(Vec::from_iter(homes[0].iter().map(|home| home.machine.0)), expected, "{lag} s");
     }
 }
+
+/// Each replica's sums are large enough for a wave of their own.
+const IN_WAVES: Model = Model { tables: 2, shape: [20_000, 128], bags: [256, 12], ..Model::LONG_BAGS };
+
+/// For each send from one machine to another that waits for earlier ones, how many tensors it waits for and how many it has.
+fn later_waves(plan: &Plan, from: u32, to: u32) -> Vec<(usize, usize)> {
+    let to = Place::Agent(MachineId(to));
+    let instructions = plan.machines[&MachineId(from)].agent.instructions.iter();
+    let sends = instructions.filter(|it| matches!(it.action, Action::Send { to: own, .. } if own == to));
+    sends.filter(|it| !it.after.is_empty()).map(|it| (it.after.len(), it.inputs.len())).collect()
+}
+
+#[test]
+fn large_sums_cross_a_link_one_replica_at_a_time() {
+    let waves = |model: Model, costs: &Costs| {
+        let (plan, _) = plan_with(&model.step(), &cluster(4, 8, 4), Placer::Wide, costs).unwrap();
+        [(0, 1), (0, 2), (1, 0)].map(|(from, to)| later_waves(&plan, from, to))
+    };
+    let in_order = vec![(2, 2), (4, 2), (6, 2)];
+    for is_halved in [false, true] {
+        let found = waves(Model { is_halved, ..IN_WAVES }, &between_hosts());
+        assert_eq!(found, [in_order.clone(), in_order.clone(), vec![]]);
+    }
+    // A part with one shard is summed in fewer moves than a part with two.
+    let cut = Some(Sharding::even(IN_WAVES.shape[0], 3).range(2).start as i64);
+    let uneven = waves(Model { tables: 1, shards: 3, reduce: None, cut, ..IN_WAVES }, &between_hosts());
+    assert_eq!(uneven[0], in_order);
+    let on_one_host = Costs { shared_cores: Some(32), ..Costs::default() };
+    assert!(waves(IN_WAVES, &on_one_host).concat().is_empty());
+    assert!(waves(Model { bags: [32, 12], ..IN_WAVES }, &between_hosts()).concat().is_empty());
+}
+
+#[test]
+fn waves_equal_the_serial_run_even_with_a_cut_link_or_after_a_patch() {
+    let (mut patches, mut with_waves) = (0, 0);
+    for seed in seeds(12) {
+        let mut rng = Rng(seed);
+        let cut = rng.pick(&[None, Some(10_000)]);
+        let model = Model {
+            replicas: 8 + rng.below(5),
+            shards: 2,
+            is_copied: true,
+            is_halved: seed % 4 > 1,
+            reduce: IN_WAVES.reduce.filter(|_| cut.is_none()),
+            cut,
+            ..IN_WAVES
+        };
+        println!("seed {seed}, {model:?}");
+        let mut cluster = cluster(12, 12, 4);
+        cluster.cuts.extend((seed % 3 == 0).then_some((MachineId(1), MachineId(4))));
+        let mut planned = Planned::new(model.step(), cluster, Placer::Wide, &between_hosts());
+        with_waves += usize::from((0..3).any(|from| !later_waves(&planned.plan, from, 3).is_empty()));
+        let lost = planned.homes[0][0].machine;
+        patches += usize::from(seed % 2 == 0 && planned.lose(&[lost.0]).is_some());
+        let requests = Vec::from_iter((0..3).map(|_| (0, model.feeds(&planned.step, &mut rng))));
+        let plans = [planned.plan];
+        Pipeline::new(&planned.step, &plans, &planned.homes).run(&requests, 16, Vec::new(), &mut rng);
+    }
+    assert!(patches > 1 && with_waves > 8, "{patches} patches, and {with_waves} plans with waves");
+}
