@@ -92,6 +92,11 @@ One compute machine was silent for a second in the second run, which paused it f
 **The run with faults gave no record, through a mistake in our script.** It had each master ask who led, and end itself if it did. One asked late enough to find that it had just been elected, so two of the three were killed, and `sw.fit` waited
 for a majority until we stopped it. Before that, 13 compute machines had lost power, and the job had gone on after 1.7 s. The run was not repeated.
 
+### The run with faults, on 193 machines
+
+**Question.** Does a run of 4,800 tasks equal its replay when 5% of the compute machines lose power and then the leader dies? On one box a killed process closes its connections, which a machine without power does not.
+Tables lose their owners above 48 parameter and 128 compute machines, so 50 and 143 take the same path as 300 or 480 do, even after the loss.
+
 ## `dlrm` on 60 machines, again
 
 **Question.** Small tables are now spread over all parameter machines, and a link that a save fills is no longer taken for cut. How near does the job now come to the limit of links of 1 Gbit/s? One box cannot hold its 97 GiB beside 400 towers.
