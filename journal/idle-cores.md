@@ -85,7 +85,7 @@ That was a Zen 3 of 32 cores, with `5c797e16` and `24026d52` in turns of 6 to 11
 | `solo` | 3,931 after a slow start, 7,639, 7,539 | 7,249, 7,030, 6,808 |
 | `irregular` | 3,265, 3,389, 3,406 | 3,291, 3,199, 2,903 |
 
-So `dlrm` gained 12% and `sequence` 4%, but `solo` lost 9% and `irregular` 6%. A core is now borrowed only for 32 million, which `dlrm`'s large products have and the others' do not.
+So `dlrm` gained 12% and `sequence` 4%, but `solo` lost 9% and `irregular` 6%. A core is now borrowed only for 32 million, which `dlrm`'s large products have and the others' do not. GELU is never given that much at a time, so its code for borrowing went, with its test.
 In a later sitting, `a054268b` made 14,048, 15,785 and 14,930 examples a second of `dlrm`, and 7,593, 8,447 and 8,262 steps a minute of `solo`. `irregular` made 3,721, 3,635 and 3,404.
 On another such box the same code made [only 11,539 to 13,342](../docs/performance.md#ranking-models), so boxes differ by more than this change gains.
 

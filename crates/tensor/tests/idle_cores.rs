@@ -7,7 +7,7 @@ use std::rc::Rc;
 use stepwise_tensor::cancel::CancelToken;
 use stepwise_tensor::idle_cores::{self, Job};
 use stepwise_tensor::kernels::random::Stream;
-use stepwise_tensor::kernels::{self, Attention, GeluForm, Isa};
+use stepwise_tensor::kernels::{self, Attention, Isa};
 use stepwise_tensor::{DType, Tensor};
 
 fn random(dtype: DType, shape: &[usize]) -> Tensor {
@@ -80,17 +80,6 @@ fn attention_keeps_its_bits() {
     let attention = Attention::new([&value, &key, &query], &factor, Some(&mask), true).unwrap();
     assert_same_on_more_cores(|| vec![attention.forward().unwrap()]);
     assert_same_on_more_cores(|| attention.backward(&grad).unwrap().into());
-}
-
-#[test]
-fn gelu_keeps_its_bits_whether_or_not_it_works_in_place() {
-    let (fresh, form) = (|| random(DType::F32, &[300_007]), GeluForm::Divided);
-    let (x, grad) = (fresh(), kernels::gelu(form, &mut fresh()).unwrap());
-    assert_same_on_more_cores(|| {
-        [fresh(), x.clone()].map(|mut x| kernels::gelu(form, &mut x).unwrap()).into()
-    });
-    let gradient = |mut x| kernels::gelu_gradient(form, &mut x, &mut grad.clone()).unwrap();
-    assert_same_on_more_cores(|| [fresh(), x.clone()].map(gradient).into());
 }
 
 fn square() -> impl Fn() -> Vec<Tensor> {

@@ -10,7 +10,6 @@ use super::functions::{self, exp, sigmoid};
 use super::isa::vectorized;
 use super::loops::{EachLoop, PairLoop, Run};
 use super::real::Real;
-use crate::idle_cores::Borrowed;
 use crate::{DType, Result, Tensor, ensure};
 
 named_enum! {
@@ -32,10 +31,6 @@ impl GeluForm {
 
 /// How many elements go through each stage together.
 const BATCH: usize = 256;
-/// How much of the output a thread takes at a time.
-const PIECE_BYTES: usize = 128 << 10;
-/// What each byte of the output costs, in multiply-adds.
-const BYTE_COST: usize = 12;
 
 #[inline(always)]
 fn shrunk<T: Real>(form: GeluForm, x: T) -> T {
@@ -103,24 +98,10 @@ fn in_stages<T: Real, const IS_GRADIENT: bool>(
     }
 }
 
-/// Calls `work` with pieces of the output and the same of the operands, on one thread or several.
-fn in_pieces(output: &mut [u8], operands: [Option<&[u8]>; 2], work: fn(&mut [u8], [Option<&[u8]>; 2])) {
-    let cores = Borrowed::for_effort(output.len() * BYTE_COST);
-    let outcome = cores.share(output.chunks_mut(PIECE_BYTES).enumerate(), |pieces| {
-        for (at, piece) in pieces {
-            work(piece, operands.map(|it| it.map(|bytes| &bytes[at * PIECE_BYTES..])));
-        }
-        Ok(())
-    });
-    outcome.expect("no piece can fail");
-}
-
 /// A loop of this `$kind` that is compiled for one form.
 macro_rules! loop_of_form {
-    ($form:ident, $kind:ty, $is_gradient:literal, |$output:ident, $($argument:ident),*| $operands:expr) => {
-        loop_of_form!($form, $kind, (|$output, $($argument),*| in_pieces($output, $operands, |output, operands| {
-            vectorized(#[inline(always)] || in_stages::<T, $is_gradient>(FORM, output, operands))
-        })), Divided, Multiplied, Tanh)
+    ($form:ident, $kind:ty, |$($argument:ident),*| $body:expr) => {
+        loop_of_form!($form, $kind, (|$($argument),*| vectorized(#[inline(always)] || $body)), Divided, Multiplied, Tanh)
     };
     ($form:ident, $kind:ty, $closure:tt, $($name:ident),*) => {
         match $form {$(
@@ -135,7 +116,9 @@ macro_rules! loop_of_form {
 /// `x` times the normal distribution function at `x`.
 pub fn gelu(form: GeluForm, x: &mut Tensor) -> Result<Tensor> {
     let dtype = x.dtype();
-    let kernel = for_type!(floats, dtype, |T| Ok(loop_of_form!(form, EachLoop, false, |output, x| [x, x])))?;
+    let kernel = for_type!(floats, dtype, |T| {
+        Ok(loop_of_form!(form, EachLoop, |output, x| in_stages::<T, false>(FORM, output, [x, x])))
+    })?;
     map(kernel, x, dtype)
 }
 
@@ -155,7 +138,9 @@ pub fn gelu_gradient(form: GeluForm, x: &mut Tensor, grad: &mut Tensor) -> Resul
         return Ok(x.clone());
     }
     let kernel = for_type!(floats, dtype, |T| {
-        Ok(loop_of_form!(form, PairLoop, true, |output, grad, x| [operand(x), operand(grad)]))
+        Ok(loop_of_form!(form, PairLoop, |output, grad, x| {
+            in_stages::<T, true>(FORM, output, [operand(x), operand(grad)])
+        }))
     })?;
     zip(kernel, grad, x, dtype)
 }
