@@ -92,10 +92,16 @@ One compute machine was silent for a second in the second run, which paused it f
 **The run with faults gave no record, through a mistake in our script.** It had each master ask who led, and end itself if it did. One asked late enough to find that it had just been elected, so two of the three were killed, and `sw.fit` waited
 for a majority until we stopped it. Before that, 13 compute machines had lost power, and the job had gone on after 1.7 s. The run was not repeated.
 
-### The run with faults, on 193 machines
+### The run with faults, on 200 machines, at `a054268b`
 
 **Question.** Does a run of 4,800 tasks equal its replay when 5% of the compute machines lose power and then the leader dies? On one box a killed process closes its connections, which a machine without power does not.
-Tables lose their owners above 48 parameter and 128 compute machines, so 50 and 143 take the same path as 300 or 480 do, even after the loss.
+Tables lose their owners above 48 parameter and 128 compute machines, so 50 and 150 take the same path as 300 or 480 do, even after the loss.
+
+**It does.** The job had a delay of 2 and shards of only 5 MB, and ran for 70 s on all tasks, with one save. Seven compute machines were cut off and lost power, which paused it for 1.1 s. The leader then lost power, for a pause of 1.5 s.
+It made 1,053 steps a minute and lost none. Its record of 1,243 steps equals its replay, in every fetch and in one row of 63.
+
+An earlier run on those machines had shards of 50 MB. It met the same faults and lost none of 1,859 steps, but gave no record: our own time limit ended the client while it waited for its last save.
+The store had only 8 machines of 4 cores, whose logs show uploads that timed out, and a save of 38 GB took 100 s.
 
 ## `dlrm` on 60 machines, again
 
