@@ -8,6 +8,7 @@ from . import (
     cores,
     datasets,
     half_faults,
+    handovers,
     hostile,
     hosts,
     imported,
@@ -21,6 +22,7 @@ from . import (
     slow_stores,
     stores,
     transfers,
+    waves,
 )
 
 MODULES = (
@@ -28,6 +30,7 @@ MODULES = (
     cores,
     datasets,
     half_faults,
+    handovers,
     hostile,
     hosts,
     imported,
@@ -41,6 +44,7 @@ MODULES = (
     slow_stores,
     stores,
     transfers,
+    waves,
 )
 SCENARIOS = {scenario.__name__: scenario for module in MODULES for scenario in module.SCENARIOS}
 ON_S3 = {scenario.__name__ for scenario in slow_stores.SCENARIOS}
