@@ -44,3 +44,8 @@ A test then showed that one table's replicas can differ in their rounds too, so 
   Holding the top layers' weights back until the first ones' have left might gain 7%, by arithmetic. We did not build it.
 - Serving whole machines in turn would need one queue for all of an agent's links, and by arithmetic gains no more than waves.
 - In every run, machines were marked as slow for answering 200 to 300 ms late behind their own full links. Once the job was then planned onto three of its five compute machines. This switch never drops a packet, so its queues may be longer than real ones.
+
+## On real machines
+
+**Question.** With waves and 8 steps in flight, what does `dlrm` make on 60 machines of 4 cores, with links of 1 Gbit/s and a save each minute?
+The targets are 35 steps a minute in float32 and 50 in bfloat16. Before, it made 20.2 and 26.2.
