@@ -22,7 +22,7 @@ A figure is the mean time between commits, from the fifth to the twelfth. Those 
 | All tables in the same waves, and crossing rows in the first | 1.84, 1.90, 1.86 | 1.26, 1.33, 1.26 |
 | The busiest sender's bytes alone | 1.44 | 0.92 |
 
-So waves gain 14% and 25% in rate. The second to fourth steps are 0.1 to 0.8 s slower each, and we did not find out why. This has not run on real machines.
+So waves gain 14% and 25% in rate. The second to fourth steps are 0.1 to 0.8 s slower each, and we did not find out why. [Real machines](#on-real-machines) have not confirmed the gain.
 
 ## Three steps in flight were too few
 
@@ -49,3 +49,30 @@ A test then showed that one table's replicas can differ in their rounds too, so 
 
 **Question.** With waves and 8 steps in flight, what does `dlrm` make on 60 machines of 4 cores, with links of 1 Gbit/s and a save each minute?
 The targets are 35 steps a minute in float32 and 50 in bfloat16. Before, it made 20.2 and 26.2.
+
+**Method.** We ran [the manual's job](../docs/performance.md#ranking-models) at `33bb0fa5` with `--in-flight 8`, once in bfloat16 and then once in float32, on one cluster. The store was SeaweedFS on 11 more machines.
+Traffic went through tunnels that use the machines' own cores. There were no other runs. **The runs were not replayed,** so their bits are unchecked. Both losses fell, from 0.695 to 0.657 and 0.658.
+
+**Both targets are missed, and both rates are lower than before.**
+
+| | bfloat16 | float32 |
+|---|---|---|
+| Steps a minute, start included | **16.0:** 46 in 172 s | **14.3:** 43 in 181 s |
+| From the first step to the first save | About 17 | About 15 |
+| First step | After 27 s | After 25 s |
+| Longest pause after it | 4.4 s | 7.7 s |
+| Median latency of a step | 28 s | 30 s |
+| Saves | 11.9 and 11.1 GB, in about 45 and 30 s | 11.9 and 10.6 GB, in about 30 and 25 s |
+| Sent in a step: in all, and by the busiest machine | 4.7 GB, 83 MB | 8.9 GB, 163 MB |
+| Machines marked as slow | None | One, for about 20 s, for answering 281 ms late. The plan was kept |
+| Epochs ended | None | One, at the last step, when a compute machine was silent for 0.7 s |
+| Steps lost | None | None |
+| Stolen share of the time that a machine was not idle: least, median, most | 1%, 25%, 64% | 1%, 27%, 65% |
+
+Stolen time is from `/proc/stat`: from boot to the end of the first run, and over 130 s in the middle of the second. Between the runs, 2 s of NumPy's matrix products on all four cores made 161 to 387 GFLOP/s a machine, with a median of 271.
+
+**We infer that busy hosts set the pace, and not the links.** Half the bytes gained only 12%, and saves hardly changed the rate. In bfloat16, the leader blamed eight of the ten slowest steps first on one compute machine.
+That machine had the most stolen time of the fifty, 61%, and made 170 GFLOP/s. In float32 it was idle for 16% of the time, where the median machine was for 58%. It is the one that was marked.
+
+**So these runs do not say what waves gain on real links, and do not rule out that waves or 8 steps in flight cost time.** Neither the old build nor 3 in flight ran on this cluster, and the earlier runs' stolen time is not on record.
+The next test should read stolen time first, and alternate the two builds on one cluster. Also open: with a tower on every compute task, the job waited for its slowest machine throughout.
