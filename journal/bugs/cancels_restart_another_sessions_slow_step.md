@@ -4,6 +4,12 @@
 Seed 310009167 shows it by another session's lost connections, and 410335174 by cancels. In 310001797, 410364374 and 972003005, [faults](step_that_faults_keep_restarting_fails_late.md) restart the step too.
 Seed 310013210 was listed here, but [breaks no promise](../judging-the-time-bound.md#a-step-that-shares-its-tasks-with-later-ones).
 
+In seed 1600007554 a step committed after 45.7 s, all of them after the last fault had healed. Its sixth attempt took 5.4 s. The five before it were ended by another session's closed connection, another's cancel,
+and three steps that failed for a row out of range, one of them its own session's. The fourth attempt had already staged its writes.
+
+In seed 1600079404 a session had 16 steps of about 7 to 12 s left when the last fault healed, and needed 143 s for them, where the judge allows 120. Eleven failed steps of another session ended eleven epochs in that time.
+That is one cause of two: the seed's queue holds only six steps, so the session was often refused and kept fewer in flight. We did not measure whether it would finish in time without the restarts.
+
 **Cause.** A step that fails, is cancelled or loses its connection leaves an aborted slot. Only the end of the epoch undoes its writes or stops it running, and every running step then starts again. A step is protected
 from this only after two restarts, and each wait for it is followed by as long without protection. So it does end, but its work may be done three times or more.
 
@@ -16,3 +22,5 @@ that steps of over 2 s lost to aborted slots from 2,478 s to 1,787 s. Two more r
 A real fix undoes or stops one step without ending the epoch, which tasks cannot yet do.
 
 **Test.** `another_sessions_cancels_do_not_make_a_step_of_twelve_seconds_take_thirty`, in the coordinator's `tests/stalls/bystanders.rs`, is expected to fail.
+So are `a_slow_step_among_other_sessions_failing_steps_ends_in_time` and `a_backlog_of_slow_steps_clears_in_time_beside_a_session_whose_steps_fail` in `tools/simulator/tests/seeds.rs`.
+They run seeds 1600007554 and 1600079404, so a change of timing alone can make them pass.
