@@ -11,11 +11,11 @@ A fresh clone took 2,517 s on 32 cores, where 1,800 are allowed. Pytest took 846
 | Build the crates that the executable and the extension share only once | Not done. They differ in the features of 13 dependencies, and Cargo's option to unify those is unstable |
 | Run pytest beside Rust's tests, or with more workers | Not tried, since fault tests have deadlines. Ten more files of fault tests start early, chosen by guess. `target/pytest.xml` has each test's time |
 
-**The whole has not been timed on a quiet machine, so the limit is not shown to be met.** At a load of about 100, Rust's tests took 593 s to build and 456 s to run.
+**The limit is met: a fresh clone of `a054268b` took 1,285 s,** in one run beside other work. Earlier, at a load of about 100, Rust's tests took 593 s to build and 456 s to run.
 
 ## The checks
 
-All ran on an overloaded machine. `3010c2f5` raised the version. Changes to saves (`3486644a`) and to the health of links (`d09cea94`) came after it, and none of these checks has them.
+All ran on an overloaded machine. `3010c2f5` raised the version. Changes to saves (`3486644a`) and to the health of links (`d09cea94`) came after it. Only the checks of `33bb0fa5`, the frozen code, have them.
 The golden files of messages were written between those two, and the second changes no message.
 
 | Check | Code | Result |
@@ -31,6 +31,11 @@ The golden files of messages were written between those two, and the second chan
 | `scripts/check-managers` | `3010c2f5` | 19 of 20 passed, and so did the last once its import path was mended |
 | `scripts/remove-rules` | `e6f1f81f` | All 33 removals are caught, in 30 minutes. The rarest fail 1 seed in 600 and 2 in 900 |
 | The same | Just after `3010c2f5` | The first 27 are caught. It was then stopped, to free the machine |
+| `./run demo` in a fresh checkout | `33bb0fa5` | Passes |
+| The demo outside any checkout, after `pip install git+file://...` into a clean environment | `33bb0fa5` | Passes. The install compiled everything itself |
+| `scripts/build-wheel` in a fresh clone | `33bb0fa5` | Passes |
+| The guides' programs of `1ba85748`, on that install | `33bb0fa5` | All seven run, with warnings as errors. Two import `pyarrow`, which had to be installed first |
+| The tests of `scripts/check-torch` | `33bb0fa5`, with later changes to the judge and the docs | 1258 passed, 39 warnings |
 
 Three tests were wrong, and no limit of theirs has changed:
 
