@@ -35,7 +35,8 @@ The golden files of messages were written between those two, and the second chan
 | The demo outside any checkout, after `pip install git+file://...` into a clean environment | `33bb0fa5` | Passes. The install compiled everything itself |
 | `scripts/build-wheel` in a fresh clone | `33bb0fa5` | Passes |
 | The guides' programs of `1ba85748`, on that install | `33bb0fa5` | All seven run, with warnings as errors. Two import `pyarrow`, which had to be installed first |
-| The tests of `scripts/check-torch` | `33bb0fa5`, with later changes to the judge and the docs | 1258 passed, 39 warnings |
+| The tests of `scripts/check-torch` | `33bb0fa5` | 1258 passed, 39 warnings |
+| `scripts/remove-rules` | `33bb0fa5` | 33 removals are caught. The rarest fail 1 seed in 600 and 2 in 900 |
 
 Three tests were wrong, and no limit of theirs has changed:
 

@@ -15,9 +15,9 @@ A core runs about 9.5 seeds a second over all families, so 200,000 take six core
 
 At `7ec37ebc`, which has those changes, 3,000 seeds of all families from 1421000000 passed, and so did 600 of `relapses` from 1420000000.
 
-## On the release
+## When the version was raised
 
-The aim was 200,000 fresh seeds of all families, and 50,000 of `backups` and `stores`. It was missed: 64,000 and 16,000 ran, on three commits, since fixes to saves and to health came after the first.
+The aim was 200,000 fresh seeds of all families, and 50,000 of `backups` and `stores`. It was missed then: 64,000 and 16,000 ran, on three commits, since fixes to saves and to health came after the first.
 
 | Commit | Families | First seed | Seeds | Failed |
 |---|---|---|---|---|
@@ -29,3 +29,22 @@ The aim was 200,000 fresh seeds of all families, and 50,000 of `backups` and `st
 | `d09cea94` | All | 1430040000 | 24,000 | 1 |
 
 - `uploads` 1430054377: a save was unconfirmed after 25 s, which the judge puts down to [the known issue](bugs/small_saves_crawl_on_a_slow_store.md).
+
+## On the frozen code
+
+The aim was met at `33bb0fa5`. Three seeds failed, and none of them for a lost save or a wrong value.
+
+| Families | First seed | Seeds | Failed |
+|---|---|---|---|
+| All | 1600000000 | 200,000 | 3 |
+| `backups`, `stores` | 1610000000 | 50,000 | 0 |
+
+| Seed | What the judge said | Cause |
+|---|---|---|
+| `relapses` 1600007554 | A step committed after 45.7 s | Other steps' failures and cancels restarted it five times, which is [a known issue](bugs/cancels_restart_another_sessions_slow_step.md) |
+| `relapses` 1600079404 | A client had not finished 120 s after the faults healed | The same restarts, in a long backlog of slow steps with a short queue |
+| `names` 1600145516 | A name was refused with no cause | [The leader remembered damage that had been mended](bugs/mended_checkpoint_cannot_be_named_until_a_scrub.md) |
+
+Each is now a test that is expected to fail, and the judge is unchanged.
+
+A run stops at its first violation, so the judge's later checks did not see these three. We ran each again in a scratch copy with the one check that it had failed relaxed, and each passed all the others.
