@@ -46,17 +46,6 @@ pub(crate) struct Wire {
     /// Whether it may wait for others that go the same way, to share their message.
     pub bundled: bool,
     pub dispatch: Dispatch,
-    /// Between machines it shares a message with others of its wave.
-    pub wave: Option<Wave>,
-}
-
-/// Some of each machine's replicas, whose tensors cross the links together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Wave {
-    /// These leave in order, so that all senders supply the same replicas first.
-    ToReplicas(u8),
-    /// These leave as they are made.
-    FromReplicas(u8),
 }
 
 /// When a tensor is sent to another machine.
@@ -226,7 +215,6 @@ impl Net {
             chained,
             bundled,
             dispatch,
-            wave: None,
         }));
         work.outputs = first..self.wires.len() as u32;
         self.planned_bytes += work.planned_bytes() as u64;

@@ -12,15 +12,11 @@ use stepwise_program::{Action, BagPart, BagSums, Place, Pooling, TaskId};
 
 use super::exchange::{Exchange, Junction, count, sizes};
 use super::{LAYER_BYTES, Lowering};
-use crate::flow::{Bagging, Layout, RUN_BYTES, Section};
-use crate::net::{Dispatch, Size, Wave, Wire, WireId, Wires, Work};
+use crate::flow::{Bagging, RUN_BYTES, Section};
+use crate::net::{Dispatch, Size, WireId, Wires, Work};
 
 /// A task that shares a junction's sums holds all of its rows, which may take only one part in this many of the task's free memory.
 const MEMORY_PARTS: u64 = 3;
-/// A machine's replicas get the sums of their bags, and return their gradients, in up to this many waves.
-const MOST_WAVES: u64 = 8;
-/// Each wave costs a frame on every link, so its largest table's sums are at least this size.
-const LEAST_WAVE_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Pools {
@@ -32,8 +28,6 @@ pub(super) struct Pools {
     pub section: usize,
     /// The most bytes that the sums of one exchange take between machines.
     pub most_crossing_bytes: u64,
-    /// The rows that wait for the step before, and then go from their shards to be summed on another machine.
-    crossing_rows: Vec<WireId>,
 }
 
 impl<'a> Lowering<'a> {
@@ -77,10 +71,6 @@ impl Lowering<'_> {
         for (junction, mut rows) in
             self.pools.waiting.remove(&lookup).expect("a lookup comes before its sums")
         {
-            self.pools.crossing_rows.extend(rows.iter().filter(|&&rows| {
-                let Wire { chained, dispatch, place, .. } = *self.net.wire(rows);
-                chained && dispatch == Dispatch::Early && place.machine() != junction.place.machine()
-            }));
             for rows in rows.iter_mut().filter(|_| bagging.widens) {
                 let action = Action::Compute(Cast { dtype: flow.type_of(bagging.pooled).dtype }.into());
                 let size = Size::of(2 * self.net.bytes([*rows]));
@@ -188,42 +178,7 @@ impl Lowering<'_> {
                 .iter_mut()
                 .filter(|it| nodes.contains(&it.node))
                 .for_each(|it| it.dispatch = Dispatch::Apart);
-            // Machines that share one host's cores have no links to keep busy.
-            if self.flow.costs.shared_cores.is_none() {
-                self.form_waves(&nodes);
-            }
             self.net.large_nodes.extend(nodes);
-        }
-    }
-
-    /// Divides each machine's replicas into waves, if their sums are large enough. The first can then run, and return its gradients,
-    /// while the links still bring the sums of the others.
-    fn form_waves(&mut self, nodes: &FxHashSet<NodeId>) {
-        let flow = self.flow;
-        let bytes = flow.bags.lookups.keys().map(|&sums| flow.bytes(sums.into())).max().unwrap_or(0);
-        for &id in nodes.iter().filter(|&&id| flow.layout(id) == Layout::Replicated) {
-            let Some(spread) = &self.placement.spreads[id.index()] else { continue };
-            let unrounded = if flow.is_narrowing(id) { flow.node(id).inputs[0].node } else { id };
-            let wave = if flow.bags.lookups.contains_key(&unrounded) {
-                Wave::ToReplicas
-            } else {
-                Wave::FromReplicas
-            };
-            let waves = spread.chunk_by(|a, b| a.machine == b.machine).flat_map(|tasks| {
-                let replicas = tasks.len() as u64;
-                let waves = (bytes.saturating_mul(replicas) / LEAST_WAVE_BYTES).min(replicas).min(MOST_WAVES);
-                (0..replicas)
-                    .map(move |replica| (waves > 1).then(|| wave((replica * waves / replicas) as u8)))
-            });
-            for (wires, wave) in self.pieces[id.index()].iter().zip(waves) {
-                wires.iter().for_each(|wire| self.net.wires[wire.index()].wave = wave);
-            }
-        }
-        if self.net.wires.iter().any(|wire| wire.wave.is_some()) {
-            // Every replica of their machine needs these.
-            for rows in &self.pools.crossing_rows {
-                self.net.wires[rows.index()].wave = Some(Wave::ToReplicas(0));
-            }
         }
     }
 

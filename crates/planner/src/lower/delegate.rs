@@ -3,8 +3,6 @@
 //! The last junction of an exchange would copy every row once in the agent, on its one thread, only for a task to read it from
 //! another core's cache. The agent can instead lend the junction's map and its inputs, and each task then makes its own output.
 
-use std::collections::BTreeSet;
-
 use stepwise_program::{Action, Place, TaskId};
 
 use crate::Costs;
@@ -45,10 +43,9 @@ pub(crate) fn delegate_to_tasks(net: &mut Net, costs: &Costs, free_bytes: impl F
             _ => None,
         };
         let seconds = work.seconds / work.outputs.len() as f64;
-        // A task borrows the inputs once, however many of the outputs it makes.
-        let loan_seconds = work.inputs.len() as f64 * INSTRUCTIONS_PER_LOAN * costs.instruction_seconds;
-        let pays = |tasks: &Vec<Place>| work.seconds > BTreeSet::from_iter(tasks).len() as f64 * loan_seconds;
-        let Some(tasks) = work.outputs.clone().map(task_of).collect::<Option<Vec<_>>>().filter(pays) else {
+        let pays = seconds > work.inputs.len() as f64 * INSTRUCTIONS_PER_LOAN * costs.instruction_seconds;
+        let Some(tasks) = work.outputs.clone().map(task_of).collect::<Option<Vec<_>>>().filter(|_| pays)
+        else {
             net.work.push(work);
             continue;
         };
@@ -70,37 +67,5 @@ fn one_output(work: &Work, position: u32) -> Option<Action> {
             Some(Action::CombineOne { leaves: leaves.clone(), row: row.clone(), target: position })
         }
         _ => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use stepwise_graph::NodeId;
-    use stepwise_program::MachineId;
-
-    use super::*;
-    use crate::MemoryLimit;
-    use crate::net::Size;
-
-    /// Whether tasks take over a sum that costs as much as three loans, and whose outputs are for these tasks.
-    fn is_delegated(readers: [u16; 4]) -> bool {
-        let (mut net, costs, machine) = (Net::new(MemoryLimit::default()), Costs::default(), MachineId(0));
-        let work = |action, place, inputs: &[_]| Work::new(action, place, inputs.iter().copied(), NodeId(0));
-        let map = net.push(work(Action::Signal, Place::Agent(machine), &[]), [Size::of(8)], false);
-        let sum = work(Action::Combine { leaves: [].into(), row: [].into() }, Place::Agent(machine), &map);
-        let seconds = 3.0 * INSTRUCTIONS_PER_LOAN * costs.instruction_seconds;
-        for (sum, index) in
-            net.push(Work { seconds, ..sum }, [Size::of(8); 4], false).into_iter().zip(readers)
-        {
-            net.push(work(Action::Signal, Place::Task(TaskId { machine, index }), &[sum]), [], false);
-        }
-        delegate_to_tasks(&mut net, &costs, |_| u64::MAX);
-        net.work.iter().any(|work| matches!(work.action, Some(Action::CombineOne { .. })))
-    }
-
-    #[test]
-    fn a_task_with_several_shards_is_charged_for_one_loan() {
-        assert!(is_delegated([0, 0, 1, 1]));
-        assert!(!is_delegated([0, 1, 2, 3]));
     }
 }

@@ -4,14 +4,12 @@
 //! share a message, so bundling cannot make a cycle. Tensors leave a task or an agent in the first round that they
 //! can, unless their [`Dispatch`] says otherwise, and enter a task in the last round that delays nothing.
 
-use std::hash::Hash;
-
 use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
 use stepwise_program::Place;
 
 use super::piggyback::find_riders;
-use crate::net::{Dispatch, Net, Wave, Wires, Work};
+use crate::net::{Dispatch, Net, Wires};
 
 /// One send and its receive.
 #[derive(Clone)]
@@ -20,8 +18,6 @@ pub(crate) struct Message {
     pub to: Place,
     pub sent: Wires,
     pub received: Wires,
-    /// What else the send waits for.
-    pub after: Wires,
     pub node: NodeId,
     pub bytes: u64,
     /// Whether it is on the critical chain. What is not may run many steps ahead, so the two never mix.
@@ -33,10 +29,9 @@ pub(crate) struct Message {
 }
 
 pub(crate) fn bundle(net: &Net) -> Vec<Message> {
-    let rounds = delay_arrivals(net, &level_rounds(net));
+    let rounds = delay_arrivals(net, &earliest_rounds(net));
     let mut messages: Vec<Message> = Vec::new();
     let mut open: FxHashMap<_, usize> = FxHashMap::default();
-    let mut waves = Vec::new();
     let moves = net.work.iter().zip(rounds).filter(|(work, _)| work.action.is_none());
     for (work, round) in moves {
         let wire = net.wire(work.inputs[0]);
@@ -46,13 +41,8 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
             // Only the commit waits for a standby, so all that one machine has for it goes together.
             let round = work.mirror_hop.map_or((false, round), |hop| (true, hop));
             let is_apart = wire.dispatch == Dispatch::Apart && !is_mirrored;
-            let wave = wire.wave.filter(|_| !is_mirrored && from.machine() != to.machine());
-            let large = net.large_nodes.get(&wire.node).filter(|_| !is_mirrored && wave.is_none());
-            let way = (from, to, chained, round);
-            index = *open.entry((way, is_apart, large, wave)).or_insert(index);
-            if let (Some(Wave::ToReplicas(wave)), true) = (wave, index == messages.len()) {
-                waves.push((wave, index, way));
-            }
+            let large = net.large_nodes.get(&wire.node).filter(|_| !is_mirrored);
+            index = *open.entry((from, to, chained, round, is_apart, large)).or_insert(index);
         }
         if index == messages.len() {
             let (sent, received) = (Wires::new(), Wires::new());
@@ -61,7 +51,6 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
                 to,
                 sent,
                 received,
-                after: Wires::new(),
                 node: work.node,
                 bytes: 0,
                 chained,
@@ -74,51 +63,16 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
         message.received.extend(work.outputs());
         message.bytes = message.bytes.saturating_add(wire.size.bytes);
     }
-    order_waves(&mut messages, waves);
     find_riders(net, &mut messages);
     messages
 }
 
-/// Has each wave leave after the earlier ones that go its way. Those could all have been one message, so this makes no cycle.
-///
-/// Each of `waves` has the position of its message, and they are in the order of those.
-fn order_waves(messages: &mut [Message], mut waves: Vec<(u8, usize, impl Hash + Eq)>) {
-    let positions = Vec::from_iter(waves.iter().map(|&(_, position, _)| position));
-    waves.sort_by_key(|&(wave, ..)| wave);
-    let mut earlier = FxHashMap::<_, Wires>::default();
-    let ordered = Vec::from_iter(waves.into_iter().map(|(_, position, way)| {
-        let earlier = earlier.entry(way).or_default();
-        let message = Message { after: earlier.clone(), ..messages[position].clone() };
-        earlier.extend_from_slice(&message.sent);
-        message
-    }));
-    positions.into_iter().zip(ordered).for_each(|(position, message)| messages[position] = message);
-}
-
-/// The earliest rounds in which all the replicas get a node's sums together. Some of those take fewer moves to make than others.
-fn level_rounds(net: &Net) -> Vec<u32> {
-    let is_in_wave = |work: &Work| {
-        work.action.is_none()
-            && matches!(net.wire(work.inputs[0]).wave, Some(Wave::ToReplicas(_)))
-            && net.machine(work.inputs[0]) != work.place.machine()
-    };
-    let (rounds, mut latest) = (earliest_rounds(net, |_| 0), FxHashMap::<NodeId, u32>::default());
-    for (work, &round) in net.work.iter().zip(&rounds).filter(|(work, _)| is_in_wave(work)) {
-        latest.entry(work.node).and_modify(|known| *known = round.max(*known)).or_insert(round);
-    }
-    if latest.is_empty() {
-        return rounds;
-    }
-    earliest_rounds(net, |work| if is_in_wave(work) { latest[&work.node] } else { 0 })
-}
-
-/// For each piece of work, the first round that its needs allow, from its `least` on.
-fn earliest_rounds(net: &Net, least: impl Fn(&Work) -> u32) -> Vec<u32> {
+/// For each piece of work, the most moves on any path that ends with it.
+fn earliest_rounds(net: &Net) -> Vec<u32> {
     let mut made = vec![0; net.wires.len()];
-    let round = |work: &Work| {
+    let round = |work: &crate::net::Work| {
         let round =
             work.needs().map(|wire| made[wire.index()]).max().unwrap_or(0) + u32::from(work.action.is_none());
-        let round = round.max(least(work));
         work.outputs().for_each(|wire| made[wire.index()] = round);
         round
     };
@@ -132,8 +86,6 @@ fn delay_arrivals(net: &Net, earliest: &[u32]) -> Vec<u32> {
     let mut rounds = earliest.to_vec();
     for (work, round) in net.work.iter().zip(&mut rounds).rev() {
         let can_wait = |wire| match net.wire(wire).dispatch {
-            // Some tables' sums take more moves to make than others', but all must be in the same waves.
-            _ if matches!(net.wire(wire).wave, Some(Wave::ToReplicas(_))) => work.action.is_none(),
             Dispatch::Early | Dispatch::Apart => false,
             Dispatch::JustInTime => true,
             Dispatch::Trailing => work.action.is_none(),

@@ -70,12 +70,7 @@ impl Writer {
             self.add(action, [&work.inputs, &work.after], work.outputs(), work.node);
         }
         for (message, edge) in duties.sends.iter().map(|&position| (&messages[position], edges[position])) {
-            self.add(
-                Action::Send { to: message.to, edge },
-                [&message.sent, &message.after],
-                [],
-                message.node,
-            );
+            self.add(Action::Send { to: message.to, edge }, [&message.sent, &[]], [], message.node);
         }
         self.instructions.sort_by_cached_key(|(rank, _)| *rank);
         let instructions = self.instructions.drain(..).map(|(_, instruction)| instruction).collect();

@@ -214,11 +214,10 @@ impl Mover<'_> {
     /// Over one link, unless it is already there. Gives the copy.
     fn hop(&mut self, wire: WireId, from: Place, to: Place) -> WireId {
         self.copy(wire, to).unwrap_or_else(|| {
-            let Wire { size, node, bundled, dispatch, wave, .. } = *self.net.wire(wire);
+            let Wire { size, node, bundled, dispatch, .. } = *self.net.wire(wire);
             let work = Work { action: None, ..Work::new(Action::Receive, to, self.copy(wire, from), node) };
             let copy = self.net.push(work, [size], bundled)[0];
             self.net.set_dispatch(copy, dispatch);
-            self.net.wires[copy.index()].wave = wave;
             self.copies.insert((wire, to), copy);
             copy
         })

@@ -147,7 +147,7 @@ impl Builder {
             };
             self.add(place, kind, message.chained)
         });
-        self.needs.extend(message.sent.iter().chain(&message.after).map(|&wire| (wire, send)));
+        self.needs.extend(message.sent.iter().map(|&wire| (wire, send)));
         message.received.iter().for_each(|wire| self.makers[wire.index()] = receive);
         self.jobs[send as usize].followers.push(receive);
         self.jobs[receive as usize].needs = 1;

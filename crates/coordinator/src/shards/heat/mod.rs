@@ -108,8 +108,7 @@ impl Shards {
         let (detections, mut room) = (detections.entry(step).or_default(), None);
         detections.are_new = false;
         for load_sample in LoadSample::all(cx.metadata(self.id), trace) {
-            let is_hot = detections.confirm(&load_sample, &load_sample.hot_homes(least))
-                || load_sample.is_plainly_hot(least, trace);
+            let is_hot = detections.confirm(&load_sample, &load_sample.hot_homes(least));
             let is_cut = !load_sample.sharding.cuts().is_empty();
             if !(is_hot || is_cut) || !self.moves.is_empty() || pending.contains_key(&load_sample.sharding) {
                 continue;
