@@ -90,3 +90,14 @@ The two changes' rates were not timed apart. On 120 tasks for 12 s, the runs dif
 
 **What is left.** The offcuts are copied while the new plan is made. If the plan is ready first, 16 more steps run on the hot task, and the move takes 1.2 s where it would take 0.1. That happened in one run of
 three. Holding steps back would mend it here, but would be a long pause for a large shard or a slow link, so we did not.
+
+**Both changes were removed,** since they did not gain on 32 quiet cores of a Zen 3. They are `8177ce9e` and `bdf9e093`. These runs took 20 s with a save, in turns, and the later build has other changes too.
+
+| | `a054268b` | `33bb0fa5`, with them |
+|---|---|---|
+| Steps a minute | 3,282, 3,768, 3,579 | 3,550, 3,147, 3,278 |
+| Steps in the first 5 s | 62, 170, 101 | 82, 61, 93 |
+| In the last 5 s | 374, 369, 375 | 374, 322, 335 |
+| Core-ms a step | 324, 318, 315 | 327, 344, 346 |
+
+Without them the job reaches the plain rate once the shard is cut, so the first seconds are the whole miss. The figure in the docs is from `33bb0fa5`. In runs of 12 s, `a054268b` had made 2,977, 3,399 and 3,391.

@@ -19,3 +19,4 @@ On 32 quiet cores of a Zen 3, in turns of 35 s with one checkpoint:
 | `a054268b` | 4,342, 4,395, 4,500 |
 
 The host took more of the cores' time during 0.2's first two runs than during the others.
+In a later sitting 0.2 made 3,127, 3,003 and 2,945, again with more time taken from two runs, in turn with [the current figures](../docs/performance.md#on-one-box).

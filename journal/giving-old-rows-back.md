@@ -36,3 +36,5 @@ In a profile of the same job, the largest entries are matrix products (11%), row
 | Vector loops for glibc's `rep movsb`, by `GLIBC_TUNABLES`. The agents' copies as a share of one profile | 4.6% | 3.0% |
 
 The first is in the commit "Try four interleaved free lists for each size of the dense heap". The second has not been tried on a Zen 3.
+
+On 32 quiet cores, runs of 35 s with a save at 30 s ended with 11.4, 11.0 and 11.4 GiB, and release 0.2's with 11.3, 11.2 and 11.2. So the target of no more memory is still missed there.

@@ -4,7 +4,7 @@
 
 ## Restarts and upgrades
 
-`stepwise bench larkspur --rolling` sends every node SIGTERM in turn. At full size on 32 cores of their own, at `1f324731`, [it kept 87% and churn 92%](../docs/bad-night.md#preemptible-machines).
+`stepwise bench larkspur --rolling` sends every node SIGTERM in turn. At full size on 32 cores of their own, at `1f324731`, it kept 87% and churn 92%.
 That restarted a node every 3 s, where the default is 4.7 s, and ended before the last of the 63 had had its turn.
 
 The runs below had 120 tasks on 15 machines and 8 cores, and restarted a node every 4 s. For an upgrade, the nodes came back as the made-up next release of `scripts/rehearse-upgrade`.

@@ -76,3 +76,11 @@ That machine had the most stolen time of the fifty, 61%, and made 170 GFLOP/s. I
 
 **So these runs do not say what waves gain on real links, and do not rule out that waves or 8 steps in flight cost time.** Neither the old build nor 3 in flight ran on this cluster, and the earlier runs' stolen time is not on record.
 The next test should read stolen time first, and alternate the two builds on one cluster. Also open: with a tower on every compute task, the job waited for its slowest machine throughout.
+
+## In turns on 12 machines, and removed
+
+Two parameter and ten compute machines of 4 cores had links of 1 Gbit/s, and lost 1 to 6% of their time. Runs had 16 steps in bfloat16, 8 in flight and no saves, and only the masters, which plan, changed their build.
+With waves they made 25.8, 26.1 and 26.6 steps a minute, and without 27.6, 26.5 and 28.0. The last losses were equal.
+
+Computing probably set that pace, and such short runs charge waves for their slow first steps. So they may still gain where links are the limit, as they did on one box. But they lost every comparison on real machines, so we removed them,
+with their tests and the judge's scenario. They are in `e7a86d4e`.

@@ -22,7 +22,6 @@ from . import (
     slow_stores,
     stores,
     transfers,
-    waves,
 )
 
 MODULES = (
@@ -44,7 +43,6 @@ MODULES = (
     slow_stores,
     stores,
     transfers,
-    waves,
 )
 SCENARIOS = {scenario.__name__: scenario for module in MODULES for scenario in module.SCENARIOS}
 ON_S3 = {scenario.__name__ for scenario in slow_stores.SCENARIOS}
