@@ -9,8 +9,9 @@ const LAYERS: &[&[&str]] = &[
     &["io"],
     &["late_calls", "outbox", "settings"],
     &["wait"],
-    // The context holds the state of these four, and each adds its own methods to the context.
-    &["context", "cluster", "health", "sharing", "parcels"],
+    &["cluster"],
+    // The context holds the state of these three, and each adds its own methods to the context.
+    &["context", "health", "sharing", "parcels"],
     &["durability"],
     &["monitoring"],
     &["shards"],
@@ -22,7 +23,7 @@ const LAYERS: &[&[&str]] = &[
 ];
 
 /// The context holds the pieces of `durability` that all workspaces share.
-const EXCEPTION: (&str, &str) = ("context.rs", "use crate::durability::{Audit, Fence, Gate, Leases};");
+const EXCEPTION: (&str, &str) = ("context/mod.rs", "use crate::durability::{Audit, Fence, Gate, Leases};");
 
 fn layer_of(name: &str) -> Option<usize> {
     LAYERS.iter().position(|layer| layer.contains(&name))

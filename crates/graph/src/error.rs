@@ -15,6 +15,11 @@ pub struct GraphError {
 }
 
 impl GraphError {
+    /// One that concerns a whole step, and no one operation.
+    pub(crate) fn of_step(message: impl Into<String>) -> Self {
+        Self { operation: "step".into(), origin: Origin("compile".into()), message: message.into() }
+    }
+
     /// One error that tells of all these, or of as many as a reader can use. `None` if there are none.
     pub fn joined<'a>(errors: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
         /// How many errors one message lists.

@@ -3,12 +3,12 @@
 
 mod autodiff;
 pub mod blank;
+mod context;
 mod error;
 mod fed_ids;
 mod fit;
 mod graph;
-mod import;
-mod infer;
+mod ids;
 mod initializer;
 pub mod limits;
 mod nesting;
@@ -24,12 +24,14 @@ mod types;
 mod variable;
 
 pub use autodiff::Gradient;
+pub use context::{Constraint, Context, Origin, TaskKind};
 pub use error::GraphError;
 pub use fed_ids::FedIds;
 pub use fit::{Fit, Run};
-pub use graph::{Constraint, Context, Graph, Node, NodeId, Origin, TaskKind, Value};
-pub use import::{Import, ImportSource, Part};
+pub use graph::{Graph, Node};
+pub use ids::{NodeId, Value};
 pub use initializer::Initializer;
+pub use initializer::import::{Import, ImportSource, Part};
 pub use op::{Op, UpdateKind};
 pub use ops::Pure;
 pub use outline::{Needs, Outline, Region};

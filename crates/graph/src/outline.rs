@@ -96,7 +96,7 @@ impl Graph {
 
     fn outliner<'a>(&'a self, region: &'a Region, results: &[Value]) -> Result<Outliner<'a>, GraphError> {
         if !results.iter().chain(region.fetched.values().flatten()).all(|&value| self.contains(value)) {
-            return Err(crate::Step::blame("a body's result is not in the graph"));
+            return Err(GraphError::of_step("a body's result is not in the graph"));
         }
         let (parameters, captures, after) = Default::default();
         Ok(Outliner { graph: self, region, roles: self.roles(region), parameters, captures, after })

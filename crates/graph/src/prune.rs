@@ -53,7 +53,7 @@ fn check_request(
 ) -> Result<(), GraphError> {
     let known = fed.iter().chain(fetches).all(|&value| graph.contains(value));
     if !known || updates.iter().any(|update| update.index() >= graph.nodes().len()) {
-        return Err(Step::blame("it names something that is not in the graph"));
+        return Err(GraphError::of_step("it names something that is not in the graph"));
     }
     match fed.iter().chain(fetches).find(|&&value| graph.replicas_of(value).is_some()) {
         Some(value) => Err(graph.blame(value.node, "a tensor inside a replica cannot be fed or fetched")),

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_tensor::Tensor;
 
 use crate::limits::{MAX_EXPANDED_SIZE, MAX_NODES};
-use crate::{Context, Graph, GraphError, Node, NodeId, Op, Origin, TensorType, Value, VariableRef};
+use crate::{Context, Graph, GraphError, Node, NodeId, Op, TensorType, Value, VariableRef};
 
 /// The part of a graph that some fetches and updates need, and nothing else: every node runs, every update
 /// applies and every variable is used. A fed intermediate tensor has become an [`crate::Op::Input`].
@@ -67,7 +67,7 @@ impl Step {
             return Err(self.graph.blame(missing, "it was not fed"));
         }
         if feeds.len() > self.feeds.len() {
-            return Err(Self::blame(format!(
+            return Err(GraphError::of_step(format!(
                 "it has {} inputs but got {} feeds",
                 self.feeds.len(),
                 feeds.len()
@@ -99,7 +99,7 @@ impl Step {
         if self.fetches.iter().all(fetchable) {
             Ok(())
         } else {
-            Err(Self::blame("a fetch is replicated or not in the graph"))
+            Err(GraphError::of_step("a fetch is replicated or not in the graph"))
         }
     }
 
@@ -123,7 +123,7 @@ impl Step {
     fn check_size(&self) -> Result<(), GraphError> {
         let counts = [self.graph.nodes().len(), self.graph.variables().len(), self.fetches.len()];
         if counts.iter().any(|&count| count > MAX_NODES) || self.expanded_size() > MAX_EXPANDED_SIZE {
-            return Err(Self::blame(format!(
+            return Err(GraphError::of_step(format!(
                 "it has over {MAX_NODES} operations, or over {MAX_EXPANDED_SIZE} operations and edges in all replicas"
             )));
         }
@@ -142,7 +142,11 @@ impl Step {
         }
         let mut feeds = self.feeds.clone();
         feeds.sort_unstable();
-        if feeds == inputs { Ok(()) } else { Err(Self::blame("its feeds are not exactly its inputs")) }
+        if feeds == inputs {
+            Ok(())
+        } else {
+            Err(GraphError::of_step("its feeds are not exactly its inputs"))
+        }
     }
 
     fn check_variables(&self) -> Result<(), GraphError> {
@@ -158,10 +162,5 @@ impl Step {
             }
         }
         Ok(())
-    }
-
-    /// An error that is no one operation's fault.
-    pub(crate) fn blame(message: impl Into<String>) -> GraphError {
-        GraphError { operation: "step".into(), origin: Origin("compile".into()), message: message.into() }
     }
 }

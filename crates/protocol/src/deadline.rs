@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::client::CallId;
+use crate::call_ids::CallId;
 use crate::timing::{
     LEAST_WAIT, LONG_ATTEMPT, MOST_REPEATED, MOST_STALLED, PROMISED_BOUND, SILENCES_ADD_UP_FOR,
     STALLS_ADD_UP_FOR, STUCK_AFTER, STUCK_BUT_FOR,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::DType;
 
-use crate::client::Checkpoint;
+use crate::checkpoints::Checkpoint;
 
 /// The longest name that a checkpoint may have.
 pub const CHECKPOINT_NAME_BYTES: usize = 128;

@@ -1,5 +1,8 @@
 //! What the processes say to each other: messages, and the ids in them.
 
+mod allowance;
+mod call_ids;
+mod checkpoints;
 pub mod client;
 pub mod control;
 pub mod coverage;
@@ -13,6 +16,7 @@ pub mod parcel;
 mod part;
 pub mod ranges;
 mod slack;
+mod status;
 pub mod step;
 pub mod store_identity;
 pub mod succession;

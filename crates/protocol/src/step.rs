@@ -8,7 +8,7 @@ use stepwise_graph::NodeId;
 use stepwise_program::{EdgeId, ShardRef, TaskId};
 use stepwise_tensor::Tensor;
 
-use crate::client::Priority;
+use crate::allowance::Priority;
 use crate::{PlanId, StepKey, Ticket, TraceId, VariableId, Version};
 
 /// Starts one attempt at a step.

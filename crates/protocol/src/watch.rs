@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::client::{Checkpoint, WorkspaceStatus};
+use crate::checkpoints::Checkpoint;
+use crate::status::WorkspaceStatus;
 use crate::{PlanId, StepNumber, Term};
 
 /// A question for the leader.

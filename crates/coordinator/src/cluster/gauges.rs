@@ -20,13 +20,13 @@ pub(crate) struct Gauges {
     /// What the reviews of all plans have shown of the costs of transfers.
     overheads: Overheads,
     /// The costs of transfers and wake-ups for a step that has not been reviewed itself.
-    pub(super) fitted: Costs,
+    pub fitted: Costs,
     /// The steps committed in this term, in all workspaces.
     pub steps: u64,
     /// The seconds of the latest round trips between agents.
     trips: VecDeque<f64>,
     reviewed_at: Duration,
-    pub(super) round_trip_seconds: Option<f64>,
+    pub round_trip_seconds: Option<f64>,
     /// The bytes and the seconds of the latest round trips with padding.
     padded: VecDeque<(f64, f64)>,
 }
@@ -60,7 +60,7 @@ impl Gauges {
         }
     }
 
-    pub(super) fn wire_bytes_per_second(&self) -> Option<f64> {
+    pub fn wire_bytes_per_second(&self) -> Option<f64> {
         let empty = self.round_trip_seconds?;
         let rates = self.padded.iter().map(|(bytes, seconds)| bytes / (seconds - empty).max(1e-6));
         // Most shared a link with steps, or met a window that had not opened yet.

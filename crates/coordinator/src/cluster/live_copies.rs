@@ -15,7 +15,7 @@ pub(crate) struct LiveCopies {
 }
 
 impl LiveCopies {
-    pub(super) fn of(metadata: &Metadata) -> Self {
+    pub fn of(metadata: &Metadata) -> Self {
         let mut copies = Vec::new();
         for (&variable, entry) in metadata.catalog.iter() {
             copies.extend(entry.holdings().map(|(index, task)| (task, ShardId { variable, index })));

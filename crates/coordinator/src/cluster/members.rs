@@ -16,7 +16,7 @@ use crate::cluster::waves::Wave;
 use crate::io::ConnectionId;
 
 /// The pause that ends a wave of losses, for each step of slack beyond the first.
-pub(super) const WAVE_GAP: Duration = Duration::from_millis(250);
+pub const WAVE_GAP: Duration = Duration::from_millis(250);
 
 /// How often the leader looks whether the machines that have asked are ready. That goes through every shard.
 const READINESS_EVERY: Duration = Duration::from_millis(500);
@@ -26,8 +26,8 @@ const LONGEST_HOLD_UP: Duration = Duration::from_secs(8);
 #[derive(Debug, Default)]
 pub(crate) struct Absences {
     /// What earlier leaders had counted, for the tasks that have not been usable since.
-    pub(super) inherited: BTreeMap<TaskId, Duration>,
-    pub(super) recorded_at: Duration,
+    pub inherited: BTreeMap<TaskId, Duration>,
+    pub recorded_at: Duration,
 }
 
 /// What the leader has heard in this term. The ledger has each machine's name and tasks.
@@ -149,7 +149,7 @@ pub(crate) enum Outage {
 }
 
 impl Machine {
-    pub(super) fn suspected_since(&self, task: u16) -> Option<Duration> {
+    pub fn suspected_since(&self, task: u16) -> Option<Duration> {
         self.silent.get(&task).filter(|task| task.is_suspected).map(|task| task.since)
     }
 }

@@ -34,7 +34,7 @@ impl ShardBytes {
         }
     }
 
-    pub(super) fn by_task(&mut self, ledger: &Ledger) -> BTreeMap<TaskId, u64> {
+    pub fn by_task(&mut self, ledger: &Ledger) -> BTreeMap<TaskId, u64> {
         while let Some(id) = self.stale.pop_first() {
             self.forget(id);
             ledger.workspaces.get(&id).into_iter().for_each(|state| self.count(id, state));

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use stepwise_protocol::client::Error;
 
-use crate::cluster::hosts::SETTLING;
 use crate::context::Context;
+use crate::context::hosts::SETTLING;
 use crate::planner::job::Unplanned;
 use crate::wait::Wait;
 

@@ -8,9 +8,9 @@ use stepwise_program::TaskId;
 use stepwise_protocol::ShardId;
 
 use super::states::Holding;
-use crate::cluster::absences::LEAST_GRACE;
 use crate::cluster::members::Outage;
 use crate::context::Context;
+use crate::context::absences::LEAST_GRACE;
 
 #[derive(Debug, Default)]
 pub(super) struct LaggingInventory {

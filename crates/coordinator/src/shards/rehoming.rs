@@ -18,10 +18,10 @@ use super::former_layout::{FormerLayout, Shift};
 use super::loads::is_in_store;
 use super::packing::{Homeless, pack, pack_beside};
 use super::returning::Placement;
-use crate::cluster::absences::LEAST_GRACE;
-use crate::cluster::hosts::{await_parameter_tasks, is_pinned};
 use crate::cluster::members::Outage;
 use crate::context::Context;
+use crate::context::absences::LEAST_GRACE;
+use crate::context::hosts::{await_parameter_tasks, is_pinned};
 
 /// How often the leader looks for shards whose holders have been away for too long.
 const WATCH_EVERY: Duration = Duration::from_millis(250);

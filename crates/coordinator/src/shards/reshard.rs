@@ -17,8 +17,8 @@ use stepwise_protocol::{ChoreId, Epoch, ShardId, StreamId, VariableId, Version};
 use super::Shards;
 use super::divisions::{OldShards, changes, divide};
 use super::states::LOADS_A_TASK;
-use crate::cluster::hosts::await_parameter_tasks;
 use crate::context::Context;
+use crate::context::hosts::await_parameter_tasks;
 use crate::wait::Wait;
 
 /// The new shards of a reshard, before they take the old ones' place. Tasks keep them for one epoch.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::ids::SessionId;
+use crate::call_ids::SessionId;
 use crate::{ClusterId, Generation, StepNumber};
 
 /// Starts the name of a run that the user did not name, and so will not resume. Nothing is kept of it but the keys

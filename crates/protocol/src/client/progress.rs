@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::ids::{CallId, CompiledId};
+use crate::call_ids::{CallId, CompiledId};
 use crate::deadline::Stalls;
 
 /// A leader's word on a session's calls.

@@ -7,10 +7,10 @@ use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_tensor::Tensor;
 
-use super::allowance::{Allowance, Subject};
-use super::ids::{CallId, CompiledId, SnapshotId};
 use super::loops::{BegunLoop, LoopState};
 use super::opening::Open;
+use crate::allowance::{Allowance, Subject};
+use crate::call_ids::{CallId, CompiledId, SnapshotId};
 use crate::keeps::{CheckpointAddress, Keep};
 use crate::parcel::{DepotRequest, FeedOutline, Layout, ParcelId};
 use crate::upload::UploadId;

@@ -8,7 +8,7 @@ use stepwise_graph::Initializer;
 use stepwise_program::TaskId;
 use stepwise_tensor::{DType, Tensor};
 
-use crate::client::Priority;
+use crate::allowance::Priority;
 use crate::parcel::ParcelId;
 use crate::{ChoreId, Part, Rewrite, Rows, ShardId, StreamId, Version, WorkspaceId};
 

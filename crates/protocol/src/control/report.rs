@@ -10,7 +10,7 @@ use super::chores::{ChoreError, ChoreOutput};
 use super::heartbeats::{Health, RelayedHeartbeat};
 use super::joining::Join;
 use super::plans::KeptPlan;
-use crate::client::SaveProgress;
+use crate::checkpoints::SaveProgress;
 use crate::parcel::{DepotAnswer, Item, ParcelId, Purpose};
 use crate::step::Failure;
 use crate::{ChangeCount, ChoreId, Epoch, Incarnation, PlanId, ShardId, StepKey, TraceId, WorkspaceId};

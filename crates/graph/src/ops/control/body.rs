@@ -8,7 +8,7 @@ use stepwise_tensor::{Result, ensure};
 
 use crate::limits::MAX_NESTING;
 use crate::nesting::decode_nested;
-use crate::{Context, Graph, GraphError, NodeId, Op, Origin, Pure, Step, TensorType, Value};
+use crate::{Context, Graph, GraphError, NodeId, Op, Origin, Pure, TensorType, Value};
 
 /// The planner's guess for a length that varies inside a body.
 const GUESSED_LENGTH: usize = 64;
@@ -71,12 +71,12 @@ impl Body {
         if source.results.len() != source.types.len()
             || !source.results.iter().zip(&source.types).all(is_right)
         {
-            return Err(Step::blame("a body's results are not of the types that it states"));
+            return Err(GraphError::of_step("a body's results are not of the types that it states"));
         }
         let inner = source.lines.iter().flat_map(|line| line.op.bodies());
         let depth = 1 + inner.map(|body| body.0.depth).max().unwrap_or(0);
         if depth > MAX_NESTING {
-            return Err(Step::blame(too_deep()));
+            return Err(GraphError::of_step(too_deep()));
         }
         let (mut first_slots, mut reads) = (Vec::new(), Vec::new());
         for node in graph.nodes() {

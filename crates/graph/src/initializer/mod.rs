@@ -1,3 +1,5 @@
+pub(crate) mod import;
+
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};

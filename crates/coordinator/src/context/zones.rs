@@ -3,7 +3,7 @@
 use stepwise_ledger::catalog::Entry;
 use stepwise_program::MachineId;
 
-use crate::context::Context;
+use super::Context;
 
 impl Context {
     /// Machines with no label share the zone whose name is empty.

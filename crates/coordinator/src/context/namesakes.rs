@@ -13,7 +13,7 @@ use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::coverage::Probe;
 
-use crate::context::Context;
+use super::Context;
 use crate::io::ConnectionId;
 
 /// An agent that is still heard this long after another asked for its name runs beside that one, and has not been restarted.

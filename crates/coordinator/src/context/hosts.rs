@@ -6,7 +6,7 @@ use stepwise_graph::{TaskKind, Variable};
 use stepwise_planner::{Cluster, Task};
 use stepwise_program::TaskId;
 
-use crate::context::Context;
+use super::Context;
 use crate::health::Symptom;
 use crate::wait::Wait;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use stepwise_ledger::Presence;
 use stepwise_ledger::change::Change;
 
-use crate::context::Context;
+use super::Context;
 
 /// How long a machine is expected back, if another has taken its place.
 const REPLACED_AFTER: Duration = Duration::from_secs(10 * 60);

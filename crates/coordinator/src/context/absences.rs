@@ -9,8 +9,8 @@ use std::time::Duration;
 use stepwise_ledger::change::Change;
 use stepwise_program::TaskId;
 
+use super::Context;
 use crate::cluster::members::Outage;
-use crate::context::Context;
 
 /// How often, at most, the log is told how long the missing tasks have been away.
 const RECORD_EVERY: Duration = Duration::from_secs(1);

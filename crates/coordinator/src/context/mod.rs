@@ -1,4 +1,17 @@
-//! What every part of the coordinator works with.
+//! What every part of the coordinator works with, and what can be told only by putting its pieces together.
+//!
+//! `reach` says which tasks are up, `absences` how long the others have been away, `departures` which have left for good, and `zones` which may
+//! fail together. `hosts` says which may take a shard, and `holdings` keeps the lists of what they hold. `costs` are those that the planner
+//! goes by. `namesakes` decides between agents that come under one name.
+
+pub mod absences;
+mod costs;
+mod departures;
+mod holdings;
+pub mod hosts;
+mod namesakes;
+mod reach;
+mod zones;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

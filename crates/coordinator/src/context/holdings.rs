@@ -7,9 +7,9 @@ use stepwise_ledger::change::{Change, Edit};
 use stepwise_program::TaskId;
 use stepwise_protocol::WorkspaceId;
 
-use super::live_copies::LiveCopies;
-use super::shard_bytes::ShardBytes;
-use crate::context::Context;
+use super::Context;
+use crate::cluster::live_copies::LiveCopies;
+use crate::cluster::shard_bytes::ShardBytes;
 
 impl Context {
     /// It is made again after any change that could have moved a copy.

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use stepwise_graph::TaskKind;
 
-use super::allowance::{Allowance, Priority, Subject};
-use super::checkpoints::{Checkpoint, SaveProgress};
 use crate::StepNumber;
+use crate::allowance::{Allowance, Priority, Subject};
+use crate::checkpoints::{Checkpoint, SaveProgress};
 
 /// A cluster as its leader sees it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

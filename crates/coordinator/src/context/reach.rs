@@ -8,8 +8,8 @@ use stepwise_planner::{Cluster, Task};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::Slack;
 
-use super::members::{Outage, WAVE_GAP};
-use crate::context::Context;
+use super::Context;
+use crate::cluster::members::{Outage, WAVE_GAP};
 use crate::wait::Wait;
 
 /// Two heartbeats: more than machines that both hear their peers can differ by in saying so.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use stepwise_planner::{Costs, quantile};
 
-use crate::context::Context;
+use super::Context;
 
 /// The round trip that is assumed between machines on different hosts, until it has been measured.
 const ASSUMED_ROUND_TRIP_SECONDS: f64 = 2e-3;
