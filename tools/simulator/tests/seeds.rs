@@ -273,7 +273,7 @@ fn a_store_that_is_put_back_from_a_backup_is_mended() {
     let summary = kept_promises(Backups.cases(0..720));
     assert!(summary.faults > 1_800 && summary.rollbacks >= 540, "{summary:?}");
     for probe in [Probe::FellBackToBackup, Probe::BackupWasPutBack, Probe::StoreWentBack] {
-        assert_reached(&summary, probe);
+        assert!(summary.probes.count(probe) >= 3, "{probe:?}: {summary:?}");
     }
 }
 
