@@ -9,7 +9,7 @@ No run lost a save or gave a wrong value. **This was not the final code.**
 
 | Row | What happened | Now |
 |--:|---|---|
-| 175 | The slower copies of four parts landed after their workspace had been dropped, and nothing deleted them | [Open](bugs/late_part_outlives_its_dropped_workspace.md) |
+| 175 | The slower copies of four parts landed after their workspace had been dropped, and nothing deleted them | [Since fixed](bugs/late_part_outlives_its_dropped_workspace.md) |
 | 178 | GELU never borrows a core. It is given 1 MiB at a time, which it counts as 12 Mi multiply-adds, and since `a054268b` borrowing needs 64 Mi. Its test lends with a lower threshold. In 40 steps, helpers had no processor time for a GELU of 8 million elements, and 0.3 to 0.6 s for products, attention and bags | The guide no longer says that it does |
 
 ## What ran

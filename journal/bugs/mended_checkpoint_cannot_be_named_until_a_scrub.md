@@ -6,6 +6,7 @@ At 61.8 s, when the part is sound again, a request to name its checkpoint is ref
 **Cause.** The leader remembers the damage until the part is checked again, and it answers from that memory without reading the part.
 The judge allows this for a restore (`may_remember_damage`), but not for a name. In a scratch copy whose judge allowed it for both, the seed passed every check.
 
-**Still open.** Either a request for a name should read a damaged part again before it is refused, or the judge should treat it as it treats a restore. The second makes the judge more lenient, so it needs a second reader.
+**Fix.** No request is refused from memory. A restore already waited for a listing. That check now goes on to read the checkpoint's damaged parts again, 16 at a time and until one is still damaged,
+and a name waits for the same check if any damage is remembered (`snapshots/checkpoint_check`). A part that cannot be read within the leader's patience goes on counting as damaged. The judge's allowance for restores has gone, with its own test.
 
-**Test.** `naming_a_checkpoint_whose_part_was_mended_fails_only_for_a_cause` in `tools/simulator/tests/seeds.rs`, which is expected to fail.
+**Test.** The last two of the coordinator's `tests/names.rs`. They replace the pinned seed, which any change of timing would have turned into another case.

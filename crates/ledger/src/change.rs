@@ -104,7 +104,7 @@ pub enum Change {
     DropWorkspace(WorkspaceId),
     /// An earlier cluster began to drop the workspace with this folder, and this one will finish.
     ResumeDrop(String),
-    /// The store has lost the tombstone of the past drop with this folder, which is to be put back.
+    /// The past drop with this folder is to be made again, since the store has lost its tombstone or has gained files.
     RepeatDrop(String),
     /// The dropped workspace with this folder has a tombstone, with this serial number.
     TombstoneWritten(String, Serial),

@@ -5,6 +5,7 @@
 //! manifests/STEM/SERIAL                          the newest describes the workspace with that name,
 //! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
 //! manifests/STEM/SERIAL.backup                   says that one was put back, and stands in until a later one is whole
+//! manifests/STEM/SERIAL.copying                  says that a workspace with that name is being copied here
 //! manifests/tombstones/SERIAL                    the newest drops every older workspace that it does not name
 //! manifests/allowances/SERIAL                    the newest has every quota and priority
 //! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys
@@ -37,6 +38,7 @@ pub const ALLOWANCES: &str = "allowances";
 pub const RANGE_TOMBSTONES: &str = "tombstones";
 const TOMBSTONE_SUFFIX: &str = ".dropped";
 const BACKUP_SUFFIX: &str = ".backup";
+const COPY_SUFFIX: &str = ".copying";
 /// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
 /// a second the store can be away for minutes before a step waits for it.
 pub const RESERVED_STEPS: u64 = 10_000_000;
@@ -123,6 +125,16 @@ impl ManifestName {
     pub fn backup_mark(&self) -> String {
         self.path() + BACKUP_SUFFIX
     }
+
+    /// The empty object that comes before the files of a workspace which is copied to a store, so that they are not taken for a drop's leftovers.
+    pub fn copy_mark(&self) -> String {
+        self.path() + COPY_SUFFIX
+    }
+}
+
+/// Whether this path under [`MANIFESTS`] is a [`ManifestName::copy_mark`].
+pub fn is_copy_mark(path: &str) -> bool {
+    path.ends_with(COPY_SUFFIX)
 }
 
 /// The newest range tombstone in a store.

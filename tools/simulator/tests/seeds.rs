@@ -353,13 +353,3 @@ fn a_backlog_of_slow_steps_clears_in_time_beside_a_session_whose_steps_fail() {
         panic!("known issue: cancels_restart_another_sessions_slow_step");
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: mended_checkpoint_cannot_be_named_until_a_scrub")]
-fn naming_a_checkpoint_whose_part_was_mended_fails_only_for_a_cause() {
-    if let Err(failure) = std::panic::catch_unwind(|| kept_promises(Names.cases([1_600_145_516]))) {
-        let said = failure.downcast_ref::<String>().unwrap();
-        assert!(["'s Name(", "is damaged", "has no cause"].iter().all(|it| said.contains(it)), "{said}");
-        panic!("known issue: mended_checkpoint_cannot_be_named_until_a_scrub");
-    }
-}

@@ -260,10 +260,13 @@ impl Backup {
             return refuse("it is no checkpoint store yet. Start a cluster on it first");
         }
         let (newest, bytes) = self.manifests.last().expect("it has a workspace");
-        let is_taken = async || Ok(!target.list(&manifest::manifests_of(&newest.stem)).await?.is_empty());
+        let folder = manifest::manifests_of(&newest.stem);
+        let is_taken =
+            async || Ok(target.list(&folder).await?.iter().any(|it| ManifestName::parse(it).is_some()));
         if is_taken().await? {
             return refuse("it has or has had a workspace of that name");
         }
+        target.replace(&newest.copy_mark(), Vec::new(), None).await?;
         let findings = self.copy_files(Some(&target), &mut Copied::new()).await?;
         self.require(&findings, true)?;
         if is_taken().await? {
@@ -279,7 +282,8 @@ impl Backup {
         let mut metadata = Metadata { serial: name.serial, ..metadata };
         metadata.note_read_from_backup();
         let bytes = format::encode_manifest(&metadata, metadata.committed);
-        target.replace(&name.path(), bytes, None).await.map(|()| findings)
+        target.replace(&name.path(), bytes, None).await?;
+        target.delete(vec![newest.copy_mark()]).await.map(|()| findings)
     }
 
     fn require(&self, findings: &Findings, must_be_whole: bool) -> Result<()> {

@@ -18,7 +18,7 @@ use super::fence::regression::note_regression;
 use super::findings::distrust_log;
 use super::garbage::tombstones::Tombstones;
 use super::reconcile::audit::{self, Gaps};
-use super::reconcile::new_names::NewNames;
+use super::reconcile::strays::Strays;
 use super::recovery::Recovery;
 use super::replies::gate::{self, Awaited};
 use super::replies::memos::Memos;
@@ -34,7 +34,7 @@ pub struct ClusterDurability {
     tombstones: Tombstones,
     allowances: AllowanceWriter,
     memos: Memos,
-    new_names: NewNames,
+    strays: Strays,
     /// Whether the store has been found to lack a workspace's manifest, and nobody has asked yet.
     has_lost_saves: bool,
     /// Each workspace's epoch at the end of the last term.
@@ -50,7 +50,7 @@ impl ClusterDurability {
             tombstones: Tombstones::default(),
             allowances: AllowanceWriter::default(),
             memos: Memos::default(),
-            new_names: NewNames::default(),
+            strays: Strays::default(),
             has_lost_saves: false,
             inherited_epochs: ledger.workspaces.iter().map(|(&id, state)| (id, state.epoch)).collect(),
         }
@@ -64,8 +64,8 @@ impl ClusterDurability {
         self.follow_recovery(cx);
         self.tombstones.advance(cx);
         self.allowances.advance(cx);
-        self.new_names.forget_stale(cx.now);
-        self.new_names.advance(cx);
+        self.strays.forget_stale(cx.now);
+        self.strays.advance(cx);
         self.memos.spread(cx);
     }
 
@@ -83,7 +83,7 @@ impl ClusterDurability {
         cx.audit.awaits(call)
             || self.identification.is_watching(call)
             || self.allowances.is_reading_back(call)
-            || self.new_names.is_surveying(call)
+            || self.strays.is_surveying(call)
     }
 
     /// Whether the store has lost saves since the last call.
@@ -103,7 +103,7 @@ impl ClusterDurability {
 
     /// Says whether a workspace can be created under this name, or else that the store has yet to say.
     pub fn is_name_free(&mut self, cx: &mut Context, name: &str) -> Result<bool, Error> {
-        self.new_names.is_free(cx, name)
+        self.strays.is_free(cx, name)
     }
 
     /// Takes in what an agent has brought.
@@ -126,12 +126,12 @@ impl ClusterDurability {
                 None => _ = self.identification.advance(cx),
             };
         }
-        self.new_names.on_answer(cx, &self.recovery, call, answer);
+        self.strays.on_answer(cx, &self.recovery, call, answer);
         self.recovery.on_answer(cx, &self.memos, call, answer);
         self.follow_recovery(cx);
         self.tombstones.on_answer(cx, call, answer);
         self.allowances.on_answer(cx, call, answer);
-        self.new_names.advance(cx);
+        self.strays.advance(cx);
         self.memos.spread(cx);
     }
 
@@ -145,7 +145,15 @@ impl ClusterDurability {
     }
 
     fn mend(&mut self, cx: &mut Context, gaps: Gaps) {
-        let Gaps { regression, lacks_allowances, lacks_manifest, revived, tombstones, copied_stems } = gaps;
+        let Gaps {
+            regression,
+            lacks_allowances,
+            lacks_manifest,
+            revived,
+            littered,
+            tombstones,
+            copied_stems,
+        } = gaps;
         if let Some(lacks) = regression {
             return note_regression(cx, Regression { lacks, is_hidden: false });
         }
@@ -159,7 +167,7 @@ impl ClusterDurability {
             self.allowances.note_missing();
         }
         self.has_lost_saves |= lacks_manifest;
-        revived.into_iter().for_each(|folder| cx.record(Change::RepeatDrop(folder)));
+        revived.into_iter().chain(littered).for_each(|folder| cx.record(Change::RepeatDrop(folder)));
     }
 
     /// Sets an allowance, and answers once the store has it.

@@ -9,8 +9,8 @@
 //! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know. A write that follows only evaluations has a manifest too.
 //! - *Has the store gone back?* The `identity` tells of a backup that was put back, and the `audit` of what that lacks. If the log is lost too,
 //!   agents bring `memos`. A store that goes back by other means is a `regression`, and is left alone.
-//! - *Does the store hold what a manifest names?* The log is never trusted for that. An `inspection` follows each manifest, a
-//!   `restore_check` comes before each restore, and both record what is `missing`. `new_names` are looked up before they are used.
+//! - *Does the store hold what a manifest names?* The log is never trusted for that. An `inspection` follows each manifest,
+//!   and records what is `missing`. `strays` are what it holds and the log does not know.
 //! - *When may a reply leave?* The `gate` holds each until the store or the witnesses know what it says.
 //!
 //! [`ClusterDurability`] and [`WorkspaceDurability`] own that state. Both use the [`Fence`] and the [`Gate`], and saves
@@ -36,8 +36,8 @@ pub(super) use self::findings::blind_generation;
 pub(super) use self::garbage::leases::Leases;
 pub(super) use self::publisher::Unrecorded;
 pub(super) use self::reconcile::audit::state::Audit;
-pub(super) use self::reconcile::missing::record_damaged_parts;
-pub(super) use self::reconcile::new_names::describe_orphan;
+pub(super) use self::reconcile::missing::{Listing, record_damaged_parts};
+pub(super) use self::reconcile::strays::describe_orphan;
 pub(super) use self::replies::gate::Gate;
 pub(super) use self::workspace::{Verdict, WorkspaceDurability};
 use crate::store_jobs::StoreOutput;

@@ -12,11 +12,10 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::workspace::{Activity, Witness, WorkspaceState};
 use stepwise_program::MachineId;
 use stepwise_protocol::Generation;
-use stepwise_protocol::client::{Error, Open, Reply};
+use stepwise_protocol::client::{Open, Reply};
 use stepwise_protocol::{ChangeCount, StepNumber, WorkspaceId};
 
 use super::publisher::{Publisher, Unrecorded, is_generation_published};
-use super::reconcile::restore_check::RestoreCheck;
 use super::replies::gate::{
     Awaited, {self},
 };
@@ -33,7 +32,6 @@ pub struct WorkspaceDurability {
     id: WorkspaceId,
     publisher: Publisher,
     witnesses: Witnesses,
-    restore_check: RestoreCheck,
     /// Whether a session has waited for a manifest since the last call of [`Self::advance`].
     is_awaited: bool,
     /// Since when steps have waited for the manifest of a new term or generation.
@@ -59,7 +57,6 @@ impl WorkspaceDurability {
             id,
             publisher: Publisher::new(id),
             witnesses: Witnesses::new(id, cx.state(id)),
-            restore_check: RestoreCheck::default(),
             is_awaited: false,
             needed_since: cx.now,
             waking_since: None,
@@ -97,25 +94,6 @@ impl WorkspaceDurability {
         self.publisher.is_proven()
     }
 
-    /// Finds out which checkpoints the store holds, if a restore `is_due` and waits only for that.
-    pub fn advance_restore_check(&mut self, cx: &mut Context, is_due: bool) {
-        self.restore_check.advance(cx, self.id, is_due);
-    }
-
-    pub fn is_checking_for_restore(&self) -> bool {
-        self.restore_check.is_under_way()
-    }
-
-    /// Whether the restore that is due can be performed or refused.
-    pub fn is_restore_checked(&self) -> bool {
-        self.restore_check.has_ended()
-    }
-
-    /// Passes if every part that the store lacks is now among the damaged ones. The next restore has a check of its own.
-    pub fn take_restore_check(&mut self) -> Result<(), Error> {
-        self.restore_check.take()
-    }
-
     /// Notes a new generation, whose manifest steps will wait for.
     pub fn note_rollback(&mut self, now: Duration) {
         self.publisher.note_change();
@@ -136,7 +114,6 @@ impl WorkspaceDurability {
     }
 
     pub fn on_store_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
-        self.restore_check.on_answer(cx, self.id, call, answer);
         self.publisher.on_answer(cx, call, answer);
     }
 

@@ -1,10 +1,11 @@
 //! The workspace as it was between two commits, while steps go on.
 //!
 //! `reads` and `saves` pin such a cut, and run as `chore_batches` to its shards. `scrub` reads checkpoints back, and `repairs`
-//! are the saves that nobody has asked for. `keeps` decides which checkpoints stay.
+//! are the saves that nobody has asked for. `keeps` decides which checkpoints stay, and a `checkpoint_check` comes before one is restored or refused.
 //!
 //! Whatever takes a new cut is given the `present`: the pins that keep every variable's last committed version.
 
+mod checkpoint_check;
 mod chore_batches;
 pub mod keeps;
 mod reads;
@@ -23,6 +24,7 @@ use stepwise_protocol::client::{Error, SaveProgress, SessionId};
 use stepwise_protocol::control::{ChoreError, ChoreOutput};
 use stepwise_protocol::{ChoreId, Ticket, VariableId, Version, WorkspaceId};
 
+use self::checkpoint_check::CheckpointCheck;
 use self::chore_batches::{ChoreBatchId, ChoreBatches};
 use self::reads::Reads;
 pub use self::reads::describe_variables;
@@ -48,6 +50,7 @@ pub struct Snapshots {
     reads: Reads,
     saves: Saves,
     scrubber: Scrubber,
+    check: Option<CheckpointCheck>,
     /// When the workspace was last saved, if that was in this term.
     saved_at: Option<Duration>,
     repair_timer: RepairTimer,
@@ -70,6 +73,7 @@ impl Snapshots {
             reads: Reads::default(),
             saves: Saves::new(&cx.state(id).saving, cx.now),
             scrubber: Scrubber::new(id, cx.now),
+            check: None,
             saved_at: None,
             repair_timer: RepairTimer::default(),
         }
@@ -141,12 +145,43 @@ impl Snapshots {
         self.scrubber.advance(cx, durability, self.saved_at);
     }
 
+    /// Looks at the checkpoint that the next request waits for, if there is one.
+    pub fn advance_check(&mut self, cx: &mut Context, due: Option<&str>) {
+        if let Some(mut unwanted) = self.check.take_if(|check| !due.is_some_and(|due| check.is_of(due))) {
+            unwanted.stop_reading(cx);
+        }
+        if let Some(checkpoint) = due {
+            self.check.get_or_insert_with(|| CheckpointCheck::new(self.id, checkpoint, cx.now)).advance(cx);
+        }
+    }
+
+    pub fn is_checking(&self) -> bool {
+        self.check.as_ref().is_some_and(|check| check.outcome().is_none())
+    }
+
+    pub fn has_checked(&self, checkpoint: &str) -> bool {
+        self.check.as_ref().is_some_and(|check| check.is_of(checkpoint) && check.outcome().is_some())
+    }
+
+    /// How the look at this checkpoint has ended. The next request has one of its own.
+    pub fn take_check(&mut self, checkpoint: &str) -> Option<Result<(), Error>> {
+        let has_checked = self.has_checked(checkpoint);
+        self.check.take_if(|_| has_checked)?.outcome().cloned()
+    }
+
     pub fn note_save_progress(&mut self, chore: ChoreId, progress: SaveProgress) {
         self.chore_batches.save_progressed(chore, progress);
     }
 
-    pub fn chore_ended(&mut self, cx: &Context, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>) {
-        if self.scrubber.awaits(chore) {
+    pub fn chore_ended(
+        &mut self,
+        cx: &mut Context,
+        chore: ChoreId,
+        outcome: Result<ChoreOutput, ChoreError>,
+    ) {
+        if let Some(check) = self.check.as_mut().filter(|check| check.awaits(chore)) {
+            check.chore_ended(cx, chore, outcome.is_ok());
+        } else if self.scrubber.awaits(chore) {
             self.scrubber.chore_ended(cx, chore, outcome);
         } else {
             self.chore_batches.chore_ended(chore, outcome, cx.now);
@@ -154,7 +189,9 @@ impl Snapshots {
     }
 
     pub fn awaits_store(&self, call: StoreCallId) -> bool {
-        self.saves.awaits_store(call) || self.scrubber.awaits_store(call)
+        self.saves.awaits_store(call)
+            || self.scrubber.awaits_store(call)
+            || self.check.as_ref().is_some_and(|check| check.awaits_store(call))
     }
 
     pub fn on_store_answer(
@@ -164,7 +201,9 @@ impl Snapshots {
         call: StoreCallId,
         outcome: Result<StoreOutput, String>,
     ) {
-        if self.saves.awaits_store(call) {
+        if let Some(check) = self.check.as_mut().filter(|check| check.awaits_store(call)) {
+            check.on_store_answer(cx, outcome);
+        } else if self.saves.awaits_store(call) {
             self.saves.heard_from_store(outcome, cx.now);
         } else if let Some(path) = self.scrubber.heard_from_store(call, outcome, cx.now) {
             durability.rewrite_history(cx, &path);

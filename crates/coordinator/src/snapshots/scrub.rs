@@ -339,7 +339,12 @@ fn parts_to_read(metadata: &Metadata) -> PartSet {
 
 /// A task that holds the part's rows, since that is the one that would load it. Otherwise any that holds a shard of the
 /// workspace, and so must see the store, and failing that any that can be reached.
-fn reader(cx: &Context, workspace: WorkspaceId, variable: VariableId, part: &Part) -> Option<TaskId> {
+pub(super) fn reader(
+    cx: &Context,
+    workspace: WorkspaceId,
+    variable: VariableId,
+    part: &Part,
+) -> Option<TaskId> {
     let catalog = &cx.metadata(workspace).catalog;
     let own =
         catalog.get(&variable).into_iter().flat_map(|it| it.holders(it.sharding().shard_of(part.span.start)));

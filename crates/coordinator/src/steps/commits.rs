@@ -76,6 +76,12 @@ impl Steps {
         self.order.next_due(|pending| pending.barrier().is_none_or(&can_perform))
     }
 
+    /// The barrier that would be settled next, if just such ones could be performed.
+    pub fn due_barrier(&self, is_it: impl Fn(&Request) -> bool) -> Option<&Request> {
+        let due = self.is_barrier_waiting(&is_it).then(|| self.next_due(is_it))??;
+        self.order.slots[due.at].pending.barrier()
+    }
+
     /// Lets the watermark pass the commits that have become durable.
     pub fn note_durable(&mut self, cx: &Context) {
         self.order.note_durable(|position| cx.out.is_durable(position));

@@ -395,7 +395,6 @@ fn a_large_initializer_stays_out_of_the_log_and_each_shard_gets_its_own_rows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: late_part_outlives_its_dropped_workspace")]
 fn a_part_that_lands_after_its_workspace_was_dropped_is_deleted() {
     let (mut world, mut client) = half_saved();
     let parts = paths(&world, "/parts/");
@@ -406,7 +405,7 @@ fn a_part_that_lands_after_its_workspace_was_dropped_is_deleted() {
     world.pass(seconds(3600));
     world.elect();
     world.pass(seconds(60));
-    assert!(paths(&world, "/parts/").is_empty(), "known issue: late_part_outlives_its_dropped_workspace");
+    assert!(paths(&world, "/parts/").is_empty());
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Named saves, when they are held up or sent again, and the room that kept checkpoints take.
+//! Named saves, when they are held up or sent again, the naming of damaged checkpoints, and the room that kept checkpoints take.
 
 use stepwise_protocol::client::{CallId, Checkpoint, Error, Reply, Request};
 use stepwise_protocol::keeps::Keep;
@@ -116,4 +116,56 @@ fn neither_names_nor_the_ends_of_loops_leave_saves_without_room_in_the_manifest(
     let listed = listed(&mut world, &mut client);
     assert!(refusals > 0 && listed.iter().filter(|it| !it.names.is_empty()).count() == 40 - refusals);
     assert!((5..40).contains(&listed.iter().filter(|it| it.ends_loop).count()));
+}
+
+fn fill_parts(world: &mut World, contents: &[u8]) {
+    let parts = world.store.iter_mut().filter(|(path, _)| path.contains("/parts/"));
+    parts.for_each(|(_, file)| *file = contents.into());
+}
+
+/// A world in which a scrub has found both parts of a checkpoint damaged, and a request to name or restore that.
+fn damaged(is_restore: bool) -> (World, Client, Request) {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.run(&mut client, "a").unwrap();
+    let call = world.send(&mut client, Request::Save);
+    let checkpoint = saved(&mut world, &client, call).id;
+    fill_parts(&mut world, b"rot");
+    assert!(
+        matches!(world.call(&mut client, Request::Scrub), Ok(Reply::Scrubbed(parts)) if parts.len() == 2)
+    );
+    let request = match is_restore {
+        true => Request::Restore(checkpoint),
+        false => Request::NameCheckpoint { checkpoint, name: "night".into(), replace: false },
+    };
+    (world, client, request)
+}
+
+fn expect_damage(world: &mut World, client: &mut Client, request: &Request) {
+    let outcome = world.call(client, request.clone());
+    assert!(matches!(&outcome, Err(Error::Checkpoint(why)) if why.ends_with("is damaged")), "{outcome:?}");
+}
+
+#[test]
+fn a_damaged_checkpoint_can_be_named_or_restored_as_soon_as_all_its_parts_are_put_back() {
+    for is_restore in [false, true] {
+        let (mut world, mut client, request) = damaged(is_restore);
+        for path in Vec::from_iter(world.store.keys().filter(|path| path.contains("/parts/")).cloned()) {
+            expect_damage(&mut world, &mut client, &request);
+            world.store.insert(path, Vec::new());
+        }
+        world.call(&mut client, request).unwrap();
+    }
+}
+
+#[test]
+fn a_part_that_cannot_be_read_again_in_time_still_counts_as_damaged() {
+    for is_restore in [false, true] {
+        let (mut world, mut client, request) = damaged(is_restore);
+        fill_parts(&mut world, b"");
+        world.loses_verifications = true;
+        expect_damage(&mut world, &mut client, &request);
+        world.loses_verifications = false;
+        world.call(&mut client, request).unwrap();
+    }
 }

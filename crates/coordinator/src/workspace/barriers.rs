@@ -45,8 +45,7 @@ impl Workspace {
             }
             request if request.is_save() || matches!(request, Request::Reshard(_)) => !self.is_drop_due(cx),
             Request::DropWorkspace => self.durability.is_all_told(cx),
-            request if is_restore(request) => self.durability.is_restore_checked(),
-            _ => true,
+            _ => self.checkpoint_to_check(cx, request).is_none_or(|it| self.snapshots.has_checked(it)),
         }
     }
 
@@ -78,9 +77,22 @@ impl Workspace {
     }
 
     /// Rule: a restore gives up the live shards only for a checkpoint that the store has just been seen to hold.
-    pub(super) fn advance_restore_check(&mut self, cx: &mut Context) {
-        let is_due = self.steps.is_barrier_waiting(is_restore) && self.steps.next_due(is_restore).is_some();
-        self.durability.advance_restore_check(cx, is_due);
+    /// Nor is a restore or a name refused for damage that is only remembered.
+    fn checkpoint_to_check<'a>(&self, cx: &Context, request: &'a Request) -> Option<&'a str> {
+        match request {
+            Request::Restore(checkpoint) | Request::RestoreOnto(checkpoint, _) => Some(checkpoint),
+            Request::NameCheckpoint { checkpoint, .. } => {
+                let state = cx.state(self.id);
+                state.saving.damage_in(state.metadata.find_checkpoint(checkpoint)?).and(Some(checkpoint))
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn advance_checkpoint_check(&mut self, cx: &mut Context) {
+        let request = self.steps.due_barrier(|request| self.checkpoint_to_check(cx, request).is_some());
+        let due = request.and_then(|request| self.checkpoint_to_check(cx, request));
+        self.snapshots.advance_check(cx, due);
     }
 
     pub(super) fn perform(&mut self, cx: &mut Context, Barrier { session, caller, request }: Barrier) {
@@ -148,6 +160,7 @@ impl Workspace {
             Request::SaveFull => return self.save(cx, session, caller, true, None),
             Request::SaveKept { keep, full } => return self.save_kept(cx, session, caller, full, keep),
             Request::NameCheckpoint { checkpoint, name, replace } => {
+                self.snapshots.take_check(&checkpoint);
                 if self.steps.already_did(cx, session, caller)?.is_none() {
                     keeps::name_checkpoint(cx, self.id, &mut self.durability, (&checkpoint, &name, replace))?;
                     cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
@@ -273,7 +286,7 @@ impl Workspace {
         id: &str,
         counts: &[(String, u32)],
     ) -> Outcome {
-        let check = self.durability.take_restore_check();
+        let check = self.snapshots.take_check(id).expect("a restore waits for its check");
         let generation = match self.steps.already_did(cx, session, caller)? {
             Some(generation) => generation,
             None => {
@@ -464,10 +477,6 @@ fn may_see_variables(request: &Request) -> bool {
         request,
         Request::History(_) | Request::Losses | Request::Checkpoints | Request::DropVariable(_)
     )
-}
-
-fn is_restore(request: &Request) -> bool {
-    matches!(request, Request::Restore(_) | Request::RestoreOnto(..))
 }
 
 fn work_of_listing(steps: &[(StepNumber, String)]) -> usize {

@@ -260,7 +260,9 @@ impl Workspace {
         chore: ChoreId,
         outcome: Result<ChoreOutput, ChoreError>,
     ) {
-        self.store_waits.note_chore(&outcome, self.snapshots.scrub_callers().next().is_some(), cx.now);
+        let is_reading_awaited =
+            self.snapshots.scrub_callers().next().is_some() || self.snapshots.is_checking();
+        self.store_waits.note_chore(&outcome, is_reading_awaited, cx.now);
         if self.shards.awaits_chore(chore) {
             self.shards.chore_ended(chore, outcome.err(), cx.now);
         } else if self.plans.first_values().awaits_chore(chore) {

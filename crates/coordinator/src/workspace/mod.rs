@@ -134,7 +134,7 @@ impl Workspace {
         self.steps.stop_filling();
         self.steps.discard_spent_feeds(cx);
         if self.dropped_by.is_none() {
-            self.advance_restore_check(cx);
+            self.advance_checkpoint_check(cx);
             self.advance_moves(cx);
             self.advance_snapshots(cx);
             self.advance_durability(cx);

@@ -65,14 +65,14 @@ impl StoreWaits {
     pub fn note_chore(
         &mut self,
         outcome: &Result<ChoreOutput, ChoreError>,
-        is_scrub_awaited: bool,
+        is_reading_awaited: bool,
         now: Duration,
     ) {
         match outcome {
             Ok(ChoreOutput::Saved { .. } | ChoreOutput::Imported { .. } | ChoreOutput::Loaded) => {
                 self.note_rows_moved(now)
             }
-            Ok(ChoreOutput::Verified) if is_scrub_awaited => self.note_rows_moved(now),
+            Ok(ChoreOutput::Verified) if is_reading_awaited => self.note_rows_moved(now),
             Err(ChoreError::Store(_)) => self.failed_at = Some(now),
             _ => {}
         }
@@ -124,7 +124,7 @@ impl Workspace {
     /// waiting behind a step that reads an upload, or a drop that saves hold up.
     pub(super) fn note_store_waits(&mut self, cx: &Context) {
         let is_preparing = self.shards.has_unfinished_loads()
-            || self.durability.is_checking_for_restore()
+            || self.snapshots.is_checking()
             || self.plans.first_values().bytes_under_way() > 0;
         let holds_all = self.steps.is_reading_upload()
             || self.snapshots.save_callers().next().is_some() && self.is_drop_due(cx);

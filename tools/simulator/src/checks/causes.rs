@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_graph::TaskKind;
-use stepwise_protocol::client::{Checkpoint, Error, Loss, Reply};
+use stepwise_protocol::client::{Checkpoint, Error, Loss};
 
-use crate::faults::{DAMAGED, Fault, Harm, Injury, JOIN, Strike};
+use crate::faults::{Fault, Harm, Injury, JOIN, Strike};
 use crate::history::{Ask, Call};
 use crate::programs::Workspace;
 use crate::world::{Holding, Node, Role, World};
@@ -68,24 +68,6 @@ impl<'a> Causes<'a> {
             let is_felt = time.start <= strike.time.end.saturating_add(AFTERMATH);
             strike.injuries.iter().any(|injury| is_needed(injury) && (is_felt || *injury == Injury::Damage))
         })
-    }
-
-    /// Whether the leader may still have taken a part for damaged, when it refused a call for this `reason`. It does so after the
-    /// fault has healed, but only until the next scrub.
-    pub fn may_remember_damage(&self, history: &[Call], call: &Call, reason: &str) -> bool {
-        let earlier = || self.strikes.iter().filter(|strike| Some(strike.time.start) <= call.ended);
-        // A log that goes back may forget what a scrub found.
-        let log_lost_at = earlier().filter(|it| it.fault.harm == Harm::Log).map(|it| it.time.end).max();
-        let clears = |scrub: &Call, healed_at: Duration| {
-            let Some(Reply::Scrubbed(damaged)) = scrub.reply() else { return false };
-            let is_listed = damaged.iter().any(|part| reason.ends_with(&part.reason));
-            scrub.workspace == call.workspace
-                && scrub.precedes(call)
-                && Some(scrub.began) > log_lost_at
-                && scrub.began >= healed_at.saturating_add(if is_listed { AFTERMATH } else { Duration::ZERO })
-        };
-        let mut damaging = earlier().filter(|strike| strike.fault.name == DAMAGED.name);
-        damaging.any(|strike| !history.iter().any(|scrub| clears(scrub, strike.time.end)))
     }
 
     /// Whether the log really lacked a checkpoint when a call that named it was refused.
@@ -412,35 +394,6 @@ mod tests {
         assert!(healed.0 > 0 && healed.1 > 0, "{healed:?}");
         let elsewhere = count_unexplained(|strike| strike.injuries = vec![Injury::Stall(Node(99), None)], 1);
         assert!(elsewhere.0 >= healed.0 && elsewhere.1 >= healed.1, "{elsewhere:?}");
-    }
-
-    #[test]
-    fn damage_that_has_healed_explains_a_refusal_only_until_a_scrub() {
-        let mut random = Random::new(0);
-        let scenario = Scenario::draw(Family::Stores, &mut random);
-        let world = World::new(&scenario, random.fork(), Recording::Nothing);
-        let at = Duration::from_secs;
-        let strikes = [Strike { fault: DAMAGED, injuries: vec![Injury::Store], time: at(10)..at(11) }];
-        let causes = Causes::new(&world, &strikes, scenario.settings.shard_grace);
-        let scrub = |began| Call {
-            workspace: "w".into(),
-            run: "run".into(),
-            session: 0,
-            generation: None,
-            ask: Ask::Scrub,
-            began: at(began),
-            backlog_moved: None,
-            noticed: None,
-            computed: Default::default(),
-            attempts: Default::default(),
-            ended: Some(at(began + 1)),
-            outcome: Some(Ok(Reply::Scrubbed(Vec::new()))),
-        };
-        for (scrubbed, refused, is_explained) in
-            [(1, 5, false), (10, 30, true), (12, 30, false), (40, 30, true)]
-        {
-            assert_eq!(causes.may_remember_damage(&[scrub(scrubbed)], &scrub(refused), ""), is_explained);
-        }
     }
 
     /// A cluster of several machines that has had no fault, and whose shards have two copies.

@@ -31,11 +31,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
             (Some(Error::Unavailable(_) | Error::OutcomeUnknown(_)), Ask::Submit(_) | Ask::Misuse(_)) => {
                 has_cause() || follows_a_failure(&evidence.calls, call)
             }
-            (Some(Error::Checkpoint(why)), Ask::Restore(checkpoint, _)) => {
-                may_be_retired(evidence, call, checkpoint)
-                    || has_cause()
-                    || why.ends_with("is damaged")
-                        && evidence.causes.may_remember_damage(evidence.history, call, why)
+            (Some(Error::Checkpoint(_)), Ask::Restore(checkpoint, _)) => {
+                may_be_retired(evidence, call, checkpoint) || has_cause()
             }
             (Some(Error::Checkpoint(why)), Ask::Name(checkpoint, _))
                 if why.contains("there is no checkpoint") =>

@@ -14,7 +14,7 @@ use std::time::Duration;
 pub use self::machines::{JOIN, RESTART_ALL};
 pub use self::masters::{CRASH_AND_SPOIL, DEPOSE, LOSE_LOG};
 pub use self::network::{DELAY_REPORTS, STRAND};
-pub use self::store::{CORRUPT, DAMAGED, SPOILT};
+pub use self::store::{CORRUPT, SPOILT};
 pub use self::tasks::POISON;
 use crate::Violation;
 use crate::checks::copies::could_lose_a_machine;

@@ -20,7 +20,7 @@ const PARTS_A_RECORD: usize = 16_384;
 
 /// The paths that the store has been seen to hold.
 #[derive(Debug, Default)]
-pub(in crate::durability) struct Listing {
+pub struct Listing {
     paths: FxHashSet<String>,
     /// Stands in for those of a large workspace.
     compared: Option<Arc<Comparison>>,

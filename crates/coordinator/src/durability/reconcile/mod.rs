@@ -4,6 +4,5 @@ pub(super) mod audit;
 pub(super) mod failed_reads;
 pub(super) mod inspection;
 pub(super) mod missing;
-pub(super) mod new_names;
-pub(super) mod restore_check;
 mod salvage;
+pub(super) mod strays;

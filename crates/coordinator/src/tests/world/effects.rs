@@ -197,6 +197,7 @@ impl World {
                 | (_, Some(held), Chore::Load(_) | Chore::LoadSuccessor(_) | Chore::Import(_)) => {
                     held.push((machine, order))
                 }
+                (.., Chore::Verify(_)) if self.loses_verifications => {}
                 (.., Chore::Copy(_)) if self.holds_copies => {}
                 (.., Chore::Copy(_)) if self.agents[machine].passes.is_some() => {
                     self.agents[machine].passes.get_or_insert_default().push(order)
@@ -259,6 +260,10 @@ impl World {
                     .versions
                     .extend(pass.is_last.then(|| ((workspace, shard), [version].into())));
                 Ok(ChoreOutput::Copied)
+            }
+            // A sound part is empty here.
+            Chore::Verify(part) if self.store.get(&part.path).is_some_and(|file| !file.is_empty()) => {
+                Err(ChoreError::Damaged(format!("{} is damaged", part.path)))
             }
             Chore::Verify(part) if self.store.contains_key(&part.path) => Ok(ChoreOutput::Verified),
             Chore::Verify(part) => Err(ChoreError::Missing(format!("{} is missing", part.path))),

@@ -124,6 +124,8 @@ pub struct World {
     pub held_calls: Vec<Effect>,
     /// While the planner is slow, its answers wait here.
     pub plans: Option<Vec<Input>>,
+    /// No task answers when it is told to read a part back.
+    pub loses_verifications: bool,
     /// No pass of a stream ever ends.
     pub holds_copies: bool,
     /// Whether the pass that would seal a new copy fails.
@@ -218,6 +220,7 @@ impl World {
             holds_call: |_| false,
             held_calls: Vec::new(),
             plans: None,
+            loses_verifications: false,
             holds_copies: false,
             fails_last_passes: false,
             chores: Vec::new(),

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use stepwise_ledger::Ledger;
 use stepwise_ledger::manifest::{
-    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, stem_of_folder,
+    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, is_copy_mark, manifests_of, stem_of_folder,
 };
 
 use self::state::{Expected, Listing};
@@ -37,6 +37,8 @@ pub(in crate::durability) struct Gaps {
     pub lacks_manifest: bool,
     /// The folders of the dropped workspaces that it would bring back.
     pub revived: Vec<String>,
+    /// The folders whose drops are to be made again, because files have landed since.
+    pub littered: Vec<String>,
     /// How many tombstones a compaction would delete.
     pub tombstones: usize,
     /// Those that a compaction must spare, though the log does not know them.
@@ -62,7 +64,8 @@ pub(in crate::durability) fn advance(cx: &mut Context) {
 }
 
 fn begin_listing(cx: &mut Context) {
-    let expected = Expected::of(&cx.ledger);
+    let littered_stems = std::mem::take(&mut cx.audit.littered_stems);
+    let expected = Expected { littered_stems, ..Expected::of(&cx.ledger) };
     let is_small = expected.manifests.len() + expected.drops.len() <= SMALL_LISTING_NAMES;
     let call = cx.read_store(None, StoreCall::List(MANIFESTS.into()), is_small);
     cx.audit.begun += 1;
@@ -119,7 +122,24 @@ pub(in crate::durability) fn find_gaps(ledger: &Ledger, expected: &Expected, pat
     let undone = revived.iter().filter(|(_, tombstone)| compacted < Some(*tombstone));
     let undone = undone.map(|(folder, tombstone)| (stem_of_folder(folder), *tombstone, true));
     let lost = lacking.chain(undone).find(|&(_, serial, _)| ledger.lives.must_have(serial));
+
+    // Rule: a dropped workspace's files are deleted again only if no manifest or copy, listed after them, may account for them.
+    let drop_to_repeat = |stem: &String| {
+        let drops = ledger.past_drops.iter().filter(|(folder, _)| stem_of_folder(folder) == stem);
+        // A drop also deletes the files of older namesakes.
+        let (folder, tombstone) = drops.max_by_key(|(_, tombstone)| tombstone)?;
+        let is_live = ledger.workspaces.values().any(|it| stem_of_folder(&it.metadata.folder) == stem);
+        let is_known = |name: &&ManifestName| match name.is_tombstone {
+            true => name.serial == *tombstone,
+            false => name.serial > *tombstone && is_live,
+        };
+        (newest.get(stem.as_str()).map_or(!is_live, is_known)
+            && !paths.iter().any(|path| is_copy_mark(path) && path.starts_with(&manifests_of(stem)))
+            && ledger.folders().chain(ledger.unrecovered()).all(|other| other != folder && other != stem))
+        .then(|| folder.clone())
+    };
     Gaps {
+        littered: expected.littered_stems.iter().filter_map(drop_to_repeat).collect(),
         regression: lost.map(|(stem, serial, is_tombstone)| {
             ManifestName { stem: stem.into(), serial, is_tombstone }.path()
         }),

@@ -1,6 +1,6 @@
 //! When the store is next listed, and what that listing should show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::Ledger;
@@ -20,6 +20,8 @@ pub struct Audit {
     pub(super) passed: u64,
     /// What the store said, if it failed the last listing.
     pub(super) failure: Option<String>,
+    /// What the next listing takes as [`Expected::littered_stems`].
+    pub(super) littered_stems: BTreeSet<String>,
 }
 
 #[derive(Debug)]
@@ -36,6 +38,8 @@ pub(in crate::durability) struct Expected {
     pub(super) manifests: BTreeMap<String, Serial>,
     /// The folders and tombstones of the last drops.
     pub(super) drops: Vec<(String, Serial)>,
+    /// The stems of the dropped workspaces in whose folders files had been seen.
+    pub(super) littered_stems: BTreeSet<String>,
 }
 
 impl Expected {
@@ -44,7 +48,11 @@ impl Expected {
         let published = workspaces
             .filter_map(|it| Some((stem_of_folder(&it.metadata.folder).into(), it.last_published?)));
         let manifests = published.chain(ledger.allowances_stored.map(|serial| (ALLOWANCES.into(), serial)));
-        Self { manifests: manifests.collect(), drops: ledger.past_drops.iter().cloned().collect() }
+        Self {
+            manifests: manifests.collect(),
+            drops: ledger.past_drops.iter().cloned().collect(),
+            littered_stems: BTreeSet::new(),
+        }
     }
 }
 
@@ -53,6 +61,11 @@ impl Audit {
     pub fn request(&mut self) -> u64 {
         self.wanted = self.begun + 1;
         self.wanted
+    }
+
+    /// Has the next listing judge whether the files of a dropped workspace with this stem may be deleted.
+    pub(in crate::durability) fn note_late_files(&mut self, stem: &str) {
+        self.littered_stems.insert(stem.into());
     }
 
     pub fn awaits(&self, call: StoreCallId) -> bool {

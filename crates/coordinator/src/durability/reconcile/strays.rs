@@ -1,15 +1,17 @@
-//! Asks the store about a name before a workspace is created under it.
+//! Finds what the store holds and the log does not know.
 //!
-//! The store may hold a workspace that the log does not know: one that has been copied there, or one whose manifest is missing. A new
-//! and empty one must not take its place. Each leader also asks about every folder that the log does not know, so that the status can
-//! tell of a missing manifest before anyone opens that name.
+//! That may be a workspace that has been copied there, or one whose manifest is missing. A new and empty one must not take its place, so
+//! each name is looked up before it is used. Each leader also surveys the folders, so that the status can tell of a missing manifest before
+//! anyone opens that name.
+//!
+//! It may also be a file that landed after its workspace was dropped. No wait bounds a late write, so after a drop the surveys go on for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
-use stepwise_ledger::manifest::{self, ManifestName, WORKSPACES};
+use stepwise_ledger::manifest::{self, ManifestName, Serial, WORKSPACES, stem_of_folder};
 use stepwise_protocol::client::Error;
 
 use crate::context::Context;
@@ -19,33 +21,24 @@ use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::StoreCallId;
 use crate::store_jobs::{StoreCall, StoreOutput};
 
-/// How soon the store's folders are gone through again, if one lacks its manifest or a request has failed.
-const SURVEY_AGAIN: Duration = Duration::from_secs(30);
+/// How soon the store's folders are gone through again after a drop, or if one lacks its manifest or a request has failed.
+const SHORTEST_SURVEY_PAUSE: Duration = Duration::from_secs(30);
+/// The pause between two searches for the files of dropped workspaces is as long as the time since the last drop, but at most this.
+const LONGEST_SURVEY_PAUSE: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
-pub(in crate::durability) struct NewNames {
+pub(in crate::durability) struct Strays {
     /// Those that are under way or have just ended, by stem.
     lookups: BTreeMap<String, Lookup>,
-    survey: Survey,
-}
-
-/// The search for folders that have no manifest.
-#[derive(Debug)]
-enum Survey {
-    DueAt(Duration),
-    Listing(StoreCallId),
-    /// These stems are looked up one at a time, from the first.
-    LookingUp {
-        stems: BTreeSet<String>,
-        has_failed: bool,
-    },
-    Done,
-}
-
-impl Default for Survey {
-    fn default() -> Self {
-        Self::DueAt(Duration::ZERO)
-    }
+    /// What the survey has yet to ask about, one at a time.
+    unknown_stems: BTreeSet<String>,
+    dropped_folders: Vec<String>,
+    /// The survey's listing of all the folders, or of this dropped one.
+    listing: Option<(StoreCallId, Option<String>)>,
+    /// Whether a survey has taken up every unknown stem, and no lookup has failed since.
+    has_all_stems: bool,
+    surveyed_at: Option<Duration>,
+    dropping_at: Duration,
 }
 
 #[derive(Debug)]
@@ -63,7 +56,7 @@ enum Finding {
     Unknown,
 }
 
-impl NewNames {
+impl Strays {
     /// Says whether the name is free, or else that the store has yet to say.
     pub fn is_free(&mut self, cx: &mut Context, name: &str) -> Result<bool, Error> {
         let stem = manifest::stem_of_name(name);
@@ -87,28 +80,35 @@ impl NewNames {
 
     /// Makes the survey's next call, if one is due.
     pub fn advance(&mut self, cx: &mut Context) {
-        if cx.fence.token().is_none() || cx.is_resigning {
+        if !cx.ledger.dropped.is_empty() {
+            self.dropping_at = cx.now;
+        }
+        if cx.fence.token().is_none() || cx.is_resigning || self.listing.is_some() {
             return;
         }
-        match &self.survey {
-            Survey::DueAt(time) if cx.now >= *time => {
-                self.survey = Survey::Listing(cx.store(None, StoreCall::ListFolders(WORKSPACES.into())));
+        if let Some(stem) = self.unknown_stems.first() {
+            if !self.lookups.contains_key(stem) {
+                self.look_up(cx, stem.clone());
             }
-            Survey::LookingUp { stems, has_failed } => match stems.first() {
-                Some(stem) if !self.lookups.contains_key(stem) => self.look_up(cx, stem.clone()),
-                Some(_) => {}
-                None if *has_failed || !cx.ledger.orphaned.is_empty() => {
-                    self.survey = Survey::DueAt(cx.now + SURVEY_AGAIN)
-                }
-                None => self.survey = Survey::Done,
-            },
-            _ => {}
+        } else if let Some(folder) = self.dropped_folders.pop() {
+            self.listing = Some((cx.store(None, StoreCall::List(manifest::data_of(&folder))), Some(folder)));
+        } else if self.is_survey_due(cx) {
+            self.listing = Some((cx.store(None, StoreCall::ListFolders(WORKSPACES.into())), None));
         }
     }
 
-    /// Whether this call lists the store's folders.
+    fn is_survey_due(&self, cx: &Context) -> bool {
+        let Some(last) = self.surveyed_at else { return true };
+        if !self.has_all_stems || !cx.ledger.orphaned.is_empty() {
+            return cx.now - last >= SHORTEST_SURVEY_PAUSE;
+        }
+        let pause = last.saturating_sub(self.dropping_at).clamp(SHORTEST_SURVEY_PAUSE, LONGEST_SURVEY_PAUSE);
+        !cx.ledger.past_drops.is_empty() && cx.now - last >= pause
+    }
+
+    /// Whether this call is one of the survey's listings.
     pub fn is_surveying(&self, call: StoreCallId) -> bool {
-        matches!(self.survey, Survey::Listing(awaited) if awaited == call)
+        self.listing.as_ref().is_some_and(|(awaited, _)| *awaited == call)
     }
 
     pub fn forget_stale(&mut self, now: Duration) {
@@ -122,12 +122,13 @@ impl NewNames {
         call: StoreCallId,
         answer: &StoreResult,
     ) {
-        if self.is_surveying(call) {
-            let stems = match answer {
-                Ok(StoreOutput::Listed(folders)) => unaccounted_stems(&cx.ledger, recovery, folders),
-                _ => BTreeSet::new(),
-            };
-            self.survey = Survey::LookingUp { stems, has_failed: answer.is_err() };
+        if let Some((_, dropped)) = self.listing.take_if(|(awaited, _)| *awaited == call) {
+            self.surveyed_at = Some(cx.now);
+            match (dropped, answer) {
+                (None, Ok(StoreOutput::Listed(paths))) => self.take_folders(&cx.ledger, recovery, paths),
+                (Some(folder), Ok(StoreOutput::Listed(paths))) => note_late_files(cx, &folder, paths),
+                _ => {}
+            }
             return;
         }
         let Some((stem, lookup)) = self.lookups.iter_mut().find(|(_, lookup)| lookup.awaits(call)) else {
@@ -159,11 +160,23 @@ impl NewNames {
                 .map_or(Finding::Free, |&it| Finding::Orphaned(it.into())),
             _ => Finding::Unknown,
         };
-        if let Survey::LookingUp { stems, has_failed } = &mut self.survey {
-            *has_failed |= stems.remove(stem) && matches!(finding, Finding::Unknown);
-        }
+        self.has_all_stems &= !(self.unknown_stems.remove(stem) && matches!(finding, Finding::Unknown));
         record_finding(cx, stem, &finding);
         *lookup = Lookup::Ended(finding, cx.now);
+    }
+
+    /// Chooses what to ask about, among the `paths` of all the workspaces' folders.
+    fn take_folders(&mut self, ledger: &Ledger, recovery: &Recovery, paths: &[String]) {
+        let known: BTreeSet<_> = ledger.folders().map(String::as_str).collect();
+        let unknown = paths.iter().filter_map(|path| path.split('/').nth(1)).filter(|it| !known.contains(it));
+        let dropped = unknown.clone().filter(|folder| ledger.past_drops.tombstone_of(folder).is_some());
+        self.dropped_folders = dropped.map(Into::into).collect();
+        if !std::mem::replace(&mut self.has_all_stems, true) || !ledger.orphaned.is_empty() {
+            let known: BTreeSet<_> = known.iter().map(|folder| stem_of_folder(folder)).collect();
+            let stems =
+                unknown.map(stem_of_folder).filter(|it| !known.contains(it) && !recovery.has_listed_stem(it));
+            self.unknown_stems = stems.map(Into::into).chain(ledger.orphaned.keys().cloned()).collect();
+        }
     }
 }
 
@@ -178,17 +191,18 @@ pub fn describe_orphan(folder: &str) -> String {
     format!(
         "the store has its files, and no manifest in '{}'. Put that back, or delete '{}' to start afresh. \
          Files from another store, or from before a backup was put back, count only once `stepwise store copy` has brought them",
-        manifest::manifests_of(manifest::stem_of_folder(folder)),
+        manifest::manifests_of(stem_of_folder(folder)),
         manifest::data_of(folder)
     )
 }
 
-/// The stems of those of these `folders` that neither the log nor a manifest accounts for, and of those that had no manifest before.
-fn unaccounted_stems(ledger: &Ledger, recovery: &Recovery, folders: &[String]) -> BTreeSet<String> {
-    let known: BTreeSet<_> = ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
-    let stems = folders.iter().filter_map(|path| path.split('/').nth(1)).map(manifest::stem_of_folder);
-    let unknown = stems.filter(|stem| !known.contains(stem) && !recovery.has_listed_stem(stem));
-    unknown.map(Into::into).chain(ledger.orphaned.keys().cloned()).collect()
+/// Tells the audit if the `paths` in a dropped folder are all from before its tombstone. A later one was saved by someone who brought it back.
+fn note_late_files(cx: &mut Context, folder: &str, paths: &[String]) {
+    let kinds = [manifest::parts_of, manifest::initializers_of, manifest::history_of].map(|of| of(folder));
+    let serials = paths.iter().filter_map(|path| kinds.iter().find_map(|kind| Serial::under(kind, path)));
+    if serials.max().is_some_and(|newest| Some(newest) < cx.ledger.past_drops.tombstone_of(folder)) {
+        cx.audit.note_late_files(stem_of_folder(folder));
+    }
 }
 
 fn record_finding(cx: &mut Context, stem: &str, finding: &Finding) {
