@@ -39,6 +39,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 - [A master never trusts its own disk](masters-rejoin.md), and [a restart while another is down](a-restart-while-a-master-is-down.md)
 - [Upgrades without a stop](upgrades-without-a-stop.md), and [what rolling restarts and levelling cost](rolling-restarts.md)
+- [A whole night of churn](a-whole-night-of-churn.md)
 - [When the masters' log is gone, or old](when-the-log-is-gone-or-old.md)
 - [What else old disks could hide](what-old-disks-could-hide.md)
 - [One fence in the store](one-fence.md), and [the stored format](stored-format.md)
