@@ -13,14 +13,12 @@ That is one cause of two: the seed's queue holds only six steps, so the session 
 **Cause.** A step that fails, is cancelled or loses its connection leaves an aborted slot. Only the end of the epoch undoes its writes or stops it running, and every running step then starts again. A step is protected
 from this only after two restarts, and each wait for it is followed by as long without protection. So it does end, but its work may be done three times or more.
 
-**Still open.** It is [fixed for steps that write nothing](failing_reader_restarts_a_long_step.md), unless they go on running for a second after their cancel, fail with a loop in them, or more than 64 pile up. In 400 seeds, that cut the time
+**Tried first.** It was [fixed for steps that write nothing](failing_reader_restarts_a_long_step.md), unless they go on running for a second after their cancel, fail with a loop in them, or more than 64 pile up. In 400 seeds, that cut the time
 that steps of over 2 s lost to aborted slots from 2,478 s to 1,787 s. Two more rules were built and measured on those seeds, and neither was kept.
 
 - *Put off the end of the epoch until somebody needs what the aborted slot wrote:* 1,755 s. Its session nearly always does, and the later restart then undoes more.
 - *Protect a step from its first attempt, for as long again as it has run:* 1,610 s. But one bad batch would then stop training for as long as an evaluation has run, which is to hold nobody back.
 
-A real fix undoes or stops one step without ending the epoch, which tasks cannot yet do.
+**Fix.** [Attempts are aborted one by one](../aborting-one-attempt.md), and the epoch goes on.
 
-**Test.** `another_sessions_cancels_do_not_make_a_step_of_twelve_seconds_take_thirty`, in the coordinator's `tests/stalls/bystanders.rs`, is expected to fail.
-So are `a_slow_step_among_other_sessions_failing_steps_ends_in_time` and `a_backlog_of_slow_steps_clears_in_time_beside_a_session_whose_steps_fail` in `tools/simulator/tests/seeds.rs`.
-They run seeds 1600007554 and 1600079404, so a change of timing alone can make them pass.
+**Test.** `another_sessions_cancels_do_not_make_a_step_of_twelve_seconds_take_thirty`, in the coordinator's `tests/stalls/bystanders.rs`, now allows 13 s. Both seeds pass, with longest waits of 25.0 and 17.9 s.

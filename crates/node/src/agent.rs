@@ -117,6 +117,7 @@ impl AgentProcess {
             health,
             workspaces: vec![],
             memo: None,
+            can_abort: true,
         });
         let resolver = Resolver::new(waker.clone());
         let ringer = waker.clone();

@@ -385,6 +385,7 @@ mod tests {
             health,
             workspaces,
             memo: None,
+            can_abort: true,
         });
         let link = LeaderLink {
             addresses: watch::Sender::default(),

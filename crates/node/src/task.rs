@@ -265,12 +265,12 @@ impl TaskProcess {
                 Outcome::FileRead(job, rows) => self.task.file_read(job, rows),
             }
         }
-        let mut has_entered = false;
+        let mut has_dropped_steps = false;
         while let Some(message) = self.channel.receive()? {
-            has_entered |= matches!(message, ToTask::Enter(..));
+            has_dropped_steps |= matches!(message, ToTask::Enter(..) | ToTask::Abort(_));
             self.task.handle(message);
         }
-        if has_entered {
+        if has_dropped_steps {
             self.store.keep_reading_only(|id| self.task.awaits_part(id));
         }
         self.task.repeat_late_writes();

@@ -140,6 +140,10 @@ pub enum Probe {
     SuspicionWasWrong,
     /// An epoch went on after the loss of a machine that held shards, since no running step needed it.
     EpochOutlivedHolder,
+    /// A shard undid the write of an aborted attempt, while the epoch went on.
+    WriteUndoneWithinEpoch,
+    /// A step started again because it followed an aborted attempt, while the epoch went on.
+    StepRestartedWithinEpoch,
     /// A task was suspected, while its machine went on answering.
     TaskWasSuspected,
     /// A slow machine's shard made its standby its home.

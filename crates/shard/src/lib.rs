@@ -351,6 +351,14 @@ impl Shard {
         self.writes.len() == newer
     }
 
+    /// The version before the first write, whole or in part, that `is_aborted` accepts.
+    pub fn version_before(&self, is_aborted: impl Fn(Version) -> bool) -> Option<Version> {
+        let first = self.writes.iter().position(|write| is_aborted(write.after))?;
+        let mut later = self.writes.range(first..);
+        assert!(later.all(|write| is_aborted(write.after)), "a write has outlived the one that it builds on");
+        Some(self.writes[first].before)
+    }
+
     /// Follows a rollback, which gave the value of version `old` the name `new`. It puts back only the rows that have
     /// changed since. False if it no longer holds that version in memory, and so must be loaded.
     #[must_use]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_fabric::Payload;
 use stepwise_program::{EdgeId, Place, Program, TaskId};
 use stepwise_protocol::client::SaveProgress;
-use stepwise_protocol::control::{ChoreError, ChoreOrder, ChoreOutput, Health, ShardAssignment};
+use stepwise_protocol::control::{Abort, ChoreError, ChoreOrder, ChoreOutput, Health, ShardAssignment};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{
     ChoreId, Epoch, PlanId, ShardId, StepKey, StreamId, TraceId, VariableId, Version, WorkspaceId,
@@ -22,6 +22,8 @@ pub enum ToTask {
     Reset,
     /// An epoch starts, and these are the task's shards in it, each at its last committed version.
     Enter(WorkspaceId, Epoch, Vec<ShardAssignment>),
+    /// Stop some attempts, and undo their writes.
+    Abort(Box<Abort>),
     /// The task's program of a plan, and the ids of the plan's variables.
     Install(PlanId, Program, Vec<VariableId>),
     /// Forget a plan.
@@ -48,6 +50,7 @@ impl ToTask {
                 Some(*workspace)
             }
             Self::Launch(Launch { key, .. }) | Self::Transfer(Transfer { key, .. }) => Some(key.workspace),
+            Self::Abort(abort) => Some(abort.last.workspace),
             Self::Chore(order) => Some(order.workspace),
             Self::Stream(_, StreamMessage::Ask { shard: (workspace, _), .. }) => Some(*workspace),
             _ => None,

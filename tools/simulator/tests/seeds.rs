@@ -335,21 +335,18 @@ fn a_save_behind_failing_steps_ends_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: cancels_restart_another_sessions_slow_step")]
 fn a_slow_step_among_other_sessions_failing_steps_ends_in_time() {
-    if let Err(failure) = std::panic::catch_unwind(|| kept_promises(Relapses.cases([1_600_007_554]))) {
-        let said = failure.downcast_ref::<String>().unwrap();
-        assert!(said.contains("bounded") && said.contains("committed as step"), "{said}");
-        panic!("known issue: cancels_restart_another_sessions_slow_step");
-    }
+    kept_promises(Relapses.cases([1_600_007_554]));
 }
 
 #[test]
-#[should_panic(expected = "known issue: cancels_restart_another_sessions_slow_step")]
 fn a_backlog_of_slow_steps_clears_in_time_beside_a_session_whose_steps_fail() {
-    if let Err(failure) = std::panic::catch_unwind(|| kept_promises(Relapses.cases([1_600_079_404]))) {
-        let said = failure.downcast_ref::<String>().unwrap();
-        assert!(said.contains("progress") && said.contains("had not finished"), "{said}");
-        panic!("known issue: cancels_restart_another_sessions_slow_step");
-    }
+    kept_promises(Relapses.cases([1_600_079_404]));
+}
+
+#[test]
+fn attempts_are_aborted_while_their_epochs_go_on() {
+    let summary = kept_promises(SlowSteps.cases(1_710_000_000..1_710_000_024));
+    assert_reached(&summary, Probe::WriteUndoneWithinEpoch);
+    assert_reached(&summary, Probe::StepRestartedWithinEpoch);
 }

@@ -84,6 +84,7 @@ pub(crate) struct Machine {
     pub incarnation: Incarnation,
     pub address: String,
     pub upload_address: String,
+    pub can_abort: bool,
     pub host: Host,
     /// The record that its welcome waits for.
     pub welcomed: u64,

@@ -71,6 +71,9 @@ impl Coordinator {
             Report::Entered(id, epoch) => {
                 self.visit(id, |workspace, cx| workspace.note_entered(cx, machine, epoch))
             }
+            Report::Aborted(id, epoch) => {
+                self.visit(id, |workspace, cx| workspace.note_aborted(cx, machine, epoch))
+            }
             Report::Holding { task, incarnation, workspace, epoch, missing } => {
                 // The heartbeat that tells of any other life of the task ends this epoch.
                 let tasks = &self.cx.members.machines[machine.index()].health.tasks;
@@ -220,6 +223,7 @@ impl Coordinator {
             is_new: cx.members.met.insert((join.name.clone(), join.incarnation)),
             address: join.address,
             upload_address: join.upload_address,
+            can_abort: join.can_abort,
             host: join.host,
             welcomed: cx.out.position(),
             heard: Some(cx.now),

@@ -76,11 +76,6 @@ impl Compiled {
         self.step.graph.nodes().iter().any(|node| matches!(node.op, Op::Pure(Pure::ReadBatch(_))))
     }
 
-    /// Whether it has a loop, and so may never end.
-    pub fn loops(&self) -> bool {
-        self.step.graph.nodes().iter().any(|node| matches!(&node.op, Op::Pure(pure) if pure.loops()))
-    }
-
     /// Whether every run of it makes tensors of the same sizes, so that no batch can be blamed for its needing too much.
     pub fn has_fixed_sizes(&self) -> bool {
         self.step.graph.nodes().iter().all(|node| {

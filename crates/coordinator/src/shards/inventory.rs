@@ -1,7 +1,7 @@
-//! Tells the machines of each epoch, and hears which shards their tasks still hold.
+//! Tells the machines of each epoch and each abort, and hears which shards their tasks still hold.
 
 use stepwise_program::{MachineId, TaskId};
-use stepwise_protocol::control::{Command, NewEpoch, ShardAssignment};
+use stepwise_protocol::control::{Abort, Command, NewEpoch, ShardAssignment};
 use stepwise_protocol::{ShardId, Version};
 
 use super::Shards;
@@ -34,8 +34,30 @@ impl Shards {
         self.entered.contains_key(&machine)
     }
 
+    /// Whether a machine has entered the epoch, and dropped all that has been aborted in it. It gets no launch or watermark until then.
     pub fn has_entered(&self, machine: MachineId) -> bool {
-        self.entered.get(&machine) == Some(&true)
+        self.entered.get(&machine) == Some(&true) && !self.aborting.contains_key(&machine)
+    }
+
+    /// Tells the machines that ran some attempts to take them back. That need not wait for the log, since they can never commit.
+    pub fn announce_abort(
+        &mut self,
+        cx: &mut Context,
+        abort: &Abort,
+        machines: impl IntoIterator<Item = MachineId>,
+    ) {
+        for machine in machines {
+            cx.members.relays.watch(machine);
+            cx.command_at_once(machine, Command::Abort(Box::new(abort.clone())));
+            *self.aborting.entry(machine).or_default() += 1;
+        }
+    }
+
+    /// Notes that a machine has obeyed an abort of the present epoch.
+    pub fn note_aborted(&mut self, machine: MachineId) {
+        if let Some(left @ 2..) = self.aborting.remove(&machine) {
+            self.aborting.insert(machine, left - 1);
+        }
     }
 
     /// Tells a machine of the epoch, unless it has been told or cannot be.
@@ -83,16 +105,18 @@ impl Shards {
         let metadata = cx.metadata(self.id);
         self.states.follow(metadata);
         self.holders.clear();
+        self.aborting.clear();
         let mut machines: Vec<_> = std::mem::take(&mut self.entered).into_keys().collect();
         machines.extend(metadata.machines());
         machines.into_iter().for_each(|machine| self.enter(cx, machine));
     }
 
-    /// Has a lost machine's copies confirmed again when it is back, within this epoch. False if a reshard's new shards may have gone with it.
+    /// Has a lost machine's copies confirmed again when it is back, within this epoch. False if a reshard's new shards may have gone with it,
+    /// or if it may still have an aborted write.
     pub fn await_return(&mut self, machine: MachineId) -> bool {
         let copies = self.states.by_copy.iter_mut().filter(|((_, task), _)| task.machine == machine);
         copies.filter(|(_, state)| **state == State::Held).for_each(|(_, state)| *state = State::Unknown);
-        self.successors.is_none()
+        self.successors.is_none() && !self.aborting.contains_key(&machine)
     }
 
     /// Notes that a machine has entered the present epoch.

@@ -55,6 +55,8 @@ pub struct Shards {
     id: WorkspaceId,
     /// The machines that have been told of this epoch, and whether each has answered.
     entered: BTreeMap<MachineId, bool>,
+    /// How many aborts each has yet to answer, if any.
+    aborting: BTreeMap<MachineId, u32>,
     /// The tasks that hold any shard, or have been asked to, by machine.
     holders: BTreeMap<MachineId, BTreeSet<TaskId>>,
     states: CopyStates,
@@ -93,6 +95,7 @@ impl Shards {
         Self {
             id,
             entered: BTreeMap::new(),
+            aborting: BTreeMap::new(),
             holders: BTreeMap::new(),
             states: CopyStates::new(cx.metadata(id)),
             copies: Copies::default(),
@@ -144,7 +147,11 @@ impl Shards {
         match fault {
             Fault::MachineLost(machine) => {
                 self.entered.remove(&machine);
-                self.holders.remove(&machine).is_some()
+                let was_holder = self.holders.remove(&machine).is_some();
+                if !was_holder {
+                    self.aborting.remove(&machine);
+                }
+                was_holder
             }
             Fault::Suspected(suspect) => {
                 if self.holders.contains_key(&suspect.machine()) {

@@ -231,7 +231,9 @@ impl Shards {
             }
             self.streams.phase = Phase::Settling(cx.now);
         }
-        let are_sources_sure = self.streams.in_round().all(|(shard, at)| self.states.is_held(shard, at.from));
+        let are_sources_sure = self.streams.in_round().all(|(shard, at)| {
+            self.states.is_held(shard, at.from) && !self.aborting.contains_key(&at.from.machine)
+        });
         match self.streams.phase {
             Phase::Sealing => {
                 let is_for_drain = self.are_streams_for_drain(cx);

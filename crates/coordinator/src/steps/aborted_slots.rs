@@ -1,41 +1,36 @@
-//! Keeps failed and cancelled steps from starving a long one.
+//! Clears away the attempts of failed and cancelled steps, and keeps the ends of epochs from starving a long step.
 //!
-//! Such a step leaves an *aborted slot* in the order: a slot that never commits, and holds up its session and whatever uses its
-//! writes. Only the end of the epoch clears it, and that restarts every running step. So it is put off while a step
-//! that has been restarted again and again is running, and need not follow the aborted slot.
+//! Such a step leaves an *aborted slot* in the order, which never commits. Its machines are told to drop its attempt and undo its
+//! writes. The steps that use those writes start again, and all others go on. If there are no others, the epoch simply ends.
 //!
-//! That step may never end. Its *protection* therefore lasts only twice as long as its longest attempt, and aborted slots are
-//! then cleared at once for as long as they were kept waiting. No fault ever waits for it. The end of the epoch that follows
-//! the drop of a variable is put off in the same way, and so is the drop itself if the step uses that variable.
+//! Only the end of the epoch clears a dropped variable, a withdrawn attempt, or an attempt on an agent that cannot abort. That
+//! restarts every running step, so it is put off while one that has been restarted again and again is running.
 //!
-//! An aborted slot that writes nothing is *set aside*: it holds up nobody, not even its session. So it waits for any long step,
-//! protected or not, and however long that is, unless its attempt goes on running or takes room that another step needs.
+//! That step may never end. Its *protection* therefore lasts only twice as long as its longest attempt, and epochs then end at
+//! once for as long as they were put off. No fault ever waits for it. A drop is put off too if the step uses that variable.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use stepwise_program::MachineId;
 use stepwise_protocol::client::Request;
+use stepwise_protocol::control::Abort;
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::timing::LONG_ATTEMPT;
-use stepwise_protocol::{PlanId, VariableId};
+use stepwise_protocol::{StepKey, VariableId};
 
 use super::Steps;
-use super::order::{Attempt, Slot};
+use super::order::Slot;
 use super::requests::{PendingRequest, RequestKind};
 use super::restart_costs::RestartCosts;
 use crate::context::Context;
 use crate::wait::Patience;
 
-/// The slots that are set aside wait for a step that has run for this long.
-const WORTH_KEEPING: Duration = Duration::from_secs(1);
-/// Or for this share of the time that they have waited, if that is longer. Steps may overlap for ever, and shards would keep old versions for as long.
-const SHARE_OF_WAIT: u32 = 8;
-/// How long an attempt that is set aside may go on running. Only the end of the epoch stops it.
-const TIME_TO_END: Duration = Duration::from_secs(1);
-/// How many windows of slots may be set aside. Workers keep their runs, and shards their versions.
-const WINDOWS_SET_ASIDE: usize = 4;
-
 #[derive(Debug, Default)]
 pub struct AbortedSlots {
-    /// When the first began to hold anything up, if any does.
+    /// Whether any slot has been aborted since [`Steps::abort_attempts`] last looked.
+    has_new: bool,
+    /// When the first slot began to wait for the end of the epoch, if any does.
     since: Option<Duration>,
     /// No step is protected before this.
     rested_at: Duration,
@@ -49,7 +44,7 @@ impl AbortedSlots {
     }
 
     pub fn note_cleared(&mut self, now: Duration) {
-        self.has_dropped = false;
+        (self.has_new, self.has_dropped) = (false, false);
         if let Some(since) = self.since.take() {
             self.rested_at = self.rested_at.max(now + (now - since));
         }
@@ -97,59 +92,53 @@ impl Steps {
 
     /// Takes the step out of a slot, so that its attempt can never commit.
     pub(super) fn abort_slot(&mut self, cx: &Context, at: usize) -> PendingRequest {
-        let has_room = self.order.count_set_aside() < WINDOWS_SET_ASIDE * cx.settings.in_flight;
-        let Slot { pending, attempt } = &mut self.order.slots[at];
+        self.aborted_slots.has_new = true;
+        let pending = &mut self.order.slots[at].pending;
         let (session, caller, patience) = (pending.session, pending.caller, Patience::new(cx.now));
-        let step = std::mem::replace(
+        std::mem::replace(
             pending,
             PendingRequest { session, caller, patience, kind: RequestKind::AbortedSlot, _permit: None },
-        );
-        if has_room
-            && let Some(reader) = attempt.as_mut().filter(|it| it.route.writes.is_empty() && !it.is_withdrawn)
-        {
-            reader.is_left_looping = step.step().is_some_and(|it| it.planned.loops());
-            self.order.set_aside(at);
-        } else {
+        )
+    }
+
+    /// Takes the aborted slots out of the order, and sends the steps that depend on them back to their queues. Gives what the caller
+    /// must tell which machines, or nothing if the slots are left to the end of the epoch.
+    pub fn abort_attempts(&mut self, cx: &mut Context) -> Option<(Abort, BTreeSet<MachineId>)> {
+        if !std::mem::take(&mut self.aborted_slots.has_new) {
+            return None;
+        }
+        let doomed = self.order.doomed_slots();
+        let (mut undone, mut spared, mut machines) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let mut needs_epoch = false;
+        for (slot, &is_doomed) in self.order.slots.iter().zip(&doomed) {
+            let Some(attempt) = &slot.attempt else { continue };
+            if is_doomed {
+                undone.push(attempt.key.ticket);
+                machines.extend(attempt.route.machines());
+                needs_epoch |= attempt.is_withdrawn;
+            } else {
+                spared.push(attempt.key.ticket);
+            }
+        }
+        needs_epoch |= machines.iter().any(|machine| !cx.members.machines[machine.index()].can_abort);
+        if needs_epoch || spared.is_empty() {
             self.aborted_slots.note_left(cx.now);
+            return None;
         }
-        step
+        let state = cx.state(self.id);
+        let last = StepKey { workspace: self.id, epoch: state.epoch, ticket: self.order.last_ticket() };
+        let slots = self.order.take_doomed(state, &doomed);
+        Probe::StepRestartedWithinEpoch.hit_if(slots.iter().any(|slot| slot.pending.step().is_some()));
+        self.requeue(cx, slots);
+        Some((Abort { last, undone, spared }, machines))
     }
 
-    /// Whether an attempt that is set aside, and so no session's, may still be running.
-    pub fn has_stray_attempt(&self) -> bool {
-        self.order.attempts_set_aside().any(|(attempt, _)| attempt.may_run_on())
-    }
-
-    /// Notes that a step waits because too many of its plan's hold memory, which those that are set aside do too.
-    pub(super) fn note_crowded_plan(&mut self, plan: PlanId, now: Duration) {
-        if self.order.attempts_set_aside().any(|(attempt, _)| attempt.route.plan == plan) {
-            self.aborted_slots.note_left(now);
-        }
-    }
-
-    /// Whether the epoch should end now, because it has aborted slots or dropped variables that need not wait for a protected step.
+    /// Whether the epoch should end now, because slots or dropped variables are left to that, and need not wait for a protected step.
     pub fn must_clear_aborted_slots(&self, cx: &Context) -> bool {
-        let AbortedSlots { since, rested_at, has_dropped } = self.aborted_slots;
+        let AbortedSlots { since, rested_at, has_dropped, .. } = self.aborted_slots;
         since.is_some() && cx.now < rested_at
-            || (since.is_some() || has_dropped || self.should_clear_set_aside(cx))
+            || (since.is_some() || has_dropped)
                 && !self.order.viable_slots().any(|slot| is_protected(slot, cx.now))
-    }
-
-    /// Whether any slot is set aside, and either does harm there or would cost little to clear.
-    fn should_clear_set_aside(&self, cx: &Context) -> bool {
-        let Some(waited) = self.order.attempts_set_aside().map(|(_, since)| cx.now - since).max() else {
-            return false;
-        };
-        let least_run = WORTH_KEEPING.max(waited / SHARE_OF_WAIT);
-        let does_harm = |(attempt, since): (&Attempt, Duration)| {
-            let mut short_of_memory = cx.lone_turns.values().flat_map(|turn| &turn.tasks);
-            attempt.may_run_on() && cx.now - since >= TIME_TO_END
-                || short_of_memory.any(|&task| attempt.route.uses(task))
-        };
-        let is_worth_keeping = |Slot { pending, attempt }: &Slot| {
-            pending.step().and(attempt.as_ref()).is_some_and(|it| cx.now - it.launched >= least_run)
-        };
-        self.order.attempts_set_aside().any(does_harm) || !self.order.slots.iter().any(is_worth_keeping)
     }
 
     /// Whether a drop should wait for a step that was launched before it, because the epoch would end with the drop.

@@ -1,6 +1,6 @@
 //! What a fault and the end of an epoch do to the steps: all that has not committed goes back to its queue.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -87,7 +87,18 @@ impl Steps {
                 step.restart_costs.note_restart(Duration::ZERO, cx.now);
             }
         }
-        for Slot { mut pending, attempt } in self.order.abort().into_iter().rev() {
+        let slots = self.order.abort();
+        self.requeue(cx, slots);
+        self.is_epoch_broken = false;
+        self.crashes.note_epoch_ended();
+        self.aborted_slots.note_cleared(cx.now);
+        cx.isolated.remove(&self.id);
+        cx.lone_turns.remove(&self.id);
+    }
+
+    /// Puts the requests of slots that have been taken back at the front of their queues.
+    pub(super) fn requeue(&mut self, cx: &mut Context, slots: VecDeque<Slot>) {
+        for Slot { mut pending, attempt } in slots.into_iter().rev() {
             if let Some(attempt) = attempt {
                 cx.precedence.note_finished(attempt.key, cx.now);
                 let RequestKind::Step(step) = &mut pending.kind else { continue };
@@ -106,11 +117,6 @@ impl Steps {
                 _ => self.stop_counting(&pending),
             }
         }
-        self.is_epoch_broken = false;
-        self.crashes.note_epoch_ended();
-        self.aborted_slots.note_cleared(cx.now);
-        cx.isolated.remove(&self.id);
-        cx.lone_turns.remove(&self.id);
     }
 
     /// Follows the rollback that is the latest change to the ledger.

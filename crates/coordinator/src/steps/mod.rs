@@ -4,8 +4,8 @@
 //! the session's queue. The `sequencer` gives it a ticket and launches it. It is then in the `order`, which says when it
 //! is due, and `commits` puts it in the log. A *barrier* is any other request that needs a place among the steps.
 //!
-//! `cancel` takes one step back, and the end of an epoch takes back all that are running (`epochs`). `aborted_slots` says when a
-//! failed or cancelled step ends the epoch, `crashes` finds the steps that kill their tasks, `shortages` runs alone those
+//! `cancel` takes one step back, and the end of an epoch takes back all that are running (`epochs`). `aborted_slots` clears away
+//! the attempts of failed and cancelled steps, `crashes` finds the steps that kill their tasks, `shortages` runs alone those
 //! that were refused memory, and `stalls` says which machines the steps are waiting for.
 
 mod aborted_slots;
@@ -166,7 +166,7 @@ impl Steps {
     }
 
     pub fn is_in_flight(&self, key: StepKey) -> bool {
-        self.order.attempts_not_set_aside().any(|attempt| attempt.key == key)
+        self.order.attempts().any(|attempt| attempt.key == key)
     }
 
     /// Whether steps are pending, and none that is running uses this machine or task.
@@ -176,7 +176,7 @@ impl Steps {
 
     /// Whether a running step uses this machine or task.
     pub fn are_using(&self, suspect: Suspect) -> bool {
-        self.order.attempts_not_set_aside().any(|attempt| attempt.route.depends_on(suspect))
+        self.order.attempts().any(|attempt| attempt.route.depends_on(suspect))
     }
 
     /// Whether a session has any step or barrier in the order.

@@ -29,8 +29,7 @@ use stepwise_tensor::Tensor;
 use super::requests::{PendingRequest, RequestKind};
 use crate::plans::Route;
 
-/// The session of the aborted slots that have been set aside.
-pub(super) const NOBODY: SessionId = SessionId(u64::MAX);
+type Tentative = BTreeMap<VariableId, (Version, ShardVersions)>;
 
 /// The fetches of an attempt that is staged everywhere, if they need a parcel.
 #[derive(Debug)]
@@ -53,7 +52,7 @@ pub struct Order {
     /// How many are each session's steps, for the sessions that have any.
     running_by_session: BTreeMap<SessionId, usize>,
     /// The versions left by the last running step that writes each variable.
-    tentative: BTreeMap<VariableId, (Version, ShardVersions)>,
+    tentative: Tentative,
     pub successions: Successions,
     /// The last ticket given in this epoch.
     launched: Ticket,
@@ -83,8 +82,6 @@ pub struct Attempt {
     pub reserved_number: Option<StepNumber>,
     /// Whether it was refused memory or uses a dropped variable, and its step only waits for the next epoch.
     pub is_withdrawn: bool,
-    /// Whether it is set aside and has a loop, which a failure on another task does not stop.
-    pub is_left_looping: bool,
 }
 
 /// A slot that can be settled now.
@@ -180,15 +177,8 @@ impl Order {
         written: Version,
     ) -> (Vec<Version>, Vec<(ShardRef, Version)>) {
         let (mut versions, mut differing) = (Vec::new(), Vec::new());
-        let latest = |tentative: &BTreeMap<_, (Version, ShardVersions)>, id| {
-            let committed = &state.metadata.catalog[id];
-            tentative
-                .get(id)
-                .cloned()
-                .unwrap_or_else(|| (committed.version, committed.shard_versions.clone()))
-        };
         for (id, variable) in route.variables.iter().zip((0..).map(VariableRef)) {
-            let (version, of_shards) = latest(&self.tentative, id);
+            let (version, of_shards) = latest(&self.tentative, state, id);
             versions.push(version);
             for (index, &own) in (0..).zip(of_shards.as_of(version).unwrap_or_default()) {
                 if own != version && route.uses_shard(ShardId { variable: *id, index }) {
@@ -197,13 +187,7 @@ impl Order {
                 }
             }
         }
-        for id in route.writes.iter() {
-            let of_shards = route.subsets.get(id).map(|subset| {
-                let (before, of_shards) = latest(&self.tentative, id);
-                of_shards.after_write(before, written, subset)
-            });
-            self.tentative.insert(*id, (written, of_shards.unwrap_or_default()));
-        }
+        note_writes(&mut self.tentative, state, route, written);
         (versions, differing)
     }
 
@@ -231,28 +215,38 @@ impl Order {
         };
     }
 
-    /// Takes an aborted slot from its session, whose later calls then pass it as any other session's do. It stays in the order,
-    /// since workers may still read its versions.
-    pub fn set_aside(&mut self, at: usize) {
-        let slot = &mut self.slots[at];
-        assert!(slot.pending.is_aborted_slot() && slot.is_out_of_the_way(), "it must hold up nothing else");
-        let session = std::mem::replace(&mut slot.pending.session, NOBODY);
-        self.count_one_fewer(session);
-        *self.running_by_session.entry(NOBODY).or_default() += 1;
+    /// Says of each slot whether it must go when the aborted slots do. A step must if it uses what such a slot writes, and its
+    /// session's later slots then go with it, to keep their order.
+    pub fn doomed_slots(&self) -> Vec<bool> {
+        let (mut written, mut sessions) = (FxHashSet::default(), FxHashSet::default());
+        let is_doomed = |Slot { pending, attempt }: &Slot| {
+            let mut used = attempt.iter().flat_map(|attempt| &attempt.route.variables);
+            if !pending.is_aborted_slot() {
+                if !sessions.contains(&pending.session) && !used.any(|variable| written.contains(variable)) {
+                    return false;
+                }
+                sessions.insert(pending.session);
+            }
+            written.extend(attempt.iter().flat_map(|attempt| attempt.route.writes.iter().copied()));
+            true
+        };
+        self.slots.iter().map(is_doomed).collect()
     }
 
-    pub fn count_set_aside(&self) -> usize {
-        self.running_of(NOBODY)
+    /// Takes back the [`Self::doomed_slots`]. Later steps will read what the other slots leave.
+    pub fn take_doomed(&mut self, state: &WorkspaceState, doomed: &[bool]) -> VecDeque<Slot> {
+        let mut taken = VecDeque::new();
+        (0..doomed.len()).rev().filter(|&at| doomed[at]).for_each(|at| taken.push_front(self.remove(at)));
+        self.tentative.clear();
+        for Attempt { key, route, .. } in self.slots.iter().filter_map(|slot| slot.attempt.as_ref()) {
+            note_writes(&mut self.tentative, state, route, key.version());
+        }
+        taken
     }
 
-    /// The attempts whose slots have been set aside, and when each was.
-    pub fn attempts_set_aside(&self) -> impl Iterator<Item = (&Attempt, Duration)> {
-        let slots = self.slots.iter().filter(|slot| slot.is_set_aside()).take(self.count_set_aside());
-        slots.filter_map(|slot| Some((slot.attempt.as_ref()?, slot.pending.patience.arrived())))
-    }
-
-    pub fn attempts_not_set_aside(&self) -> impl Iterator<Item = &Attempt> {
-        self.slots.iter().filter(|slot| !slot.is_set_aside()).filter_map(|slot| slot.attempt.as_ref())
+    /// The last ticket given in this epoch.
+    pub fn last_ticket(&self) -> Ticket {
+        self.launched
     }
 
     /// The steps that can still commit in this epoch, because they follow no aborted slot or withdrawn attempt.
@@ -376,20 +370,29 @@ impl Order {
     }
 }
 
-impl Attempt {
-    /// Whether one that is set aside may go on running until the epoch ends.
-    pub fn may_run_on(&self) -> bool {
-        self.outcome.as_ref().is_none_or(|outcome| outcome.is_err() && self.is_left_looping)
+/// The versions that the last step to write a variable leaves, whether it is running or has committed.
+fn latest(tentative: &Tentative, state: &WorkspaceState, id: &VariableId) -> (Version, ShardVersions) {
+    tentative.get(id).cloned().unwrap_or_else(|| {
+        let committed = &state.metadata.catalog[id];
+        (committed.version, committed.shard_versions.clone())
+    })
+}
+
+/// Has later steps read what an attempt writes. One that is withdrawn may write a variable that has been dropped.
+fn note_writes(tentative: &mut Tentative, state: &WorkspaceState, route: &Route, written: Version) {
+    for id in route.writes.iter() {
+        let subset = route.subsets.get(id).filter(|_| state.metadata.catalog.contains_key(id));
+        let of_shards = subset.map(|subset| {
+            let (before, of_shards) = latest(tentative, state, id);
+            of_shards.after_write(before, written, subset)
+        });
+        tentative.insert(*id, (written, of_shards.unwrap_or_default()));
     }
 }
 
 impl Slot {
     pub fn is_withdrawn(&self) -> bool {
         self.attempt.as_ref().is_some_and(|attempt| attempt.is_withdrawn)
-    }
-
-    pub fn is_set_aside(&self) -> bool {
-        self.pending.is_aborted_slot() && self.pending.session == NOBODY
     }
 
     /// Whether it has an attempt that uses a variable, and may yet commit.

@@ -177,7 +177,6 @@ impl Steps {
             return Err(Turn::Passed);
         }
         if !self.order.has_fewer_than(plans.most_in_flight(route), route.plan) {
-            self.note_crowded_plan(route.plan, cx.now);
             return Err(Turn::Passed);
         }
         if !self.has_memory(cx, id, route, plans) || self.may_be_ruled_out(self.front_step(id)) {
@@ -311,11 +310,8 @@ impl Steps {
             trace,
         };
         cx.command_at_once(route.root, Command::Launch(launch, step.fed(cx)));
-        let (outcome, parcel, reserved_number, is_withdrawn, is_left_looping) = Default::default();
+        let (outcome, parcel, reserved_number, is_withdrawn) = Default::default();
         let launched = cx.now;
-        (
-            Attempt { key, route, launched, outcome, parcel, reserved_number, is_withdrawn, is_left_looping },
-            has_predecessor,
-        )
+        (Attempt { key, route, launched, outcome, parcel, reserved_number, is_withdrawn }, has_predecessor)
     }
 }

@@ -12,7 +12,6 @@ use stepwise_protocol::client::{
 use super::Steps;
 use super::admission::KEY_BYTES;
 use super::keys::KeyHash;
-use super::order::NOBODY;
 use super::requests::{Barrier, PendingRequest, RequestKind};
 use crate::context::Context;
 use crate::io::ConnectionId;
@@ -38,9 +37,6 @@ pub struct Session {
 impl Steps {
     /// Checks that this is a session's newest attempt to connect.
     pub fn check_attempt(&self, cx: &Context, open: &Open) -> Result<(), Error> {
-        if open.session == NOBODY {
-            return Err(Error::Invalid("no session may have that id".into()));
-        }
         // The log has the attempt, so a connection that its client gave up cannot come alive at a later leader.
         if cx.state(self.id).sessions.get(open.session).is_some_and(|trace| trace.attempt > open.attempt) {
             return Err(Error::Invalid("the session has a newer connection".into()));

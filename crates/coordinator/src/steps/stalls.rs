@@ -276,10 +276,7 @@ impl Steps {
             .find(|attempt| attempt.route.plan == plan.route.plan && attempt.outcome.is_none())
         {
             Some(attempt) => Some(attempt.launched.max(plan.last_commit)),
-            None => {
-                let launched = self.order.running - self.order.count_set_aside();
-                (!plan.is_ready && self.pending_steps > launched).then_some(now)
-            }
+            None => (!plan.is_ready && self.pending_steps > self.order.running).then_some(now),
         }
     }
 }

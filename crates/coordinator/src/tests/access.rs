@@ -81,7 +81,7 @@ fn a_step_that_a_user_has_cancelled_does_not_go_on_running_once_her_access_has_e
 
     let mut owner = client_of(&mut world, "w", Some("ada"), reading_v());
     share(&mut world, &mut owner, &[]);
-    assert!(world.ledger.workspaces[&key.workspace].epoch > key.epoch);
+    assert!(world.has_aborted(key));
 }
 
 #[test]

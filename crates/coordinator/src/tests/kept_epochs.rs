@@ -84,6 +84,7 @@ fn the_epoch_ends_if_the_machine_may_have_staged_a_step_that_has_not_committed()
         let before = epoch(&world);
         world.submit(&mut far, "second");
         let launch = launch_of(&mut world);
+        world.agents[FAR].is_deaf = true;
         if is_failed {
             world.report(FAR, Report::Failed(launch.key, Failure::new(NodeId(0), "it is bad")));
         }
@@ -209,4 +210,14 @@ fn a_copy_that_has_missed_a_step_of_the_same_epoch_does_not_take_over() {
     world.launches = None;
     world.restart_task(PARAMETER);
     assert!(matches!(world.run(&mut far, "third"), Err(Error::StepsLost(_))));
+}
+
+#[test]
+fn the_epoch_goes_on_if_the_machine_has_undone_a_cancelled_step() {
+    let (mut world, mut near, mut far) = apart();
+    keep_busy(&mut world, &mut near);
+    let call = world.submit(&mut far, "second");
+    let launch = launch_of(&mut world);
+    world.call(&mut far, Request::Cancel(call)).unwrap();
+    assert!(world.has_aborted(launch.key) && outlasts_loss(&mut world));
 }

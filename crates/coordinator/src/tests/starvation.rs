@@ -1,13 +1,12 @@
 //! Steps that keep failing, or keep being cancelled, must not keep a long one from finishing.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use stepwise_graph::ops::{BinaryOp, While};
 use stepwise_graph::{Graph, NodeId, Op, Pure, Region, Step, TensorType, Value};
 use stepwise_program::Placer;
 use stepwise_protocol::PlanId;
-use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SessionId};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Request};
 use stepwise_protocol::control::Report;
 use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::{DType, Tensor};
@@ -80,6 +79,7 @@ impl Siege {
     }
 
     fn note_launches(&mut self) {
+        self.running.retain(|launch| !self.world.has_aborted(launch.key));
         for launch in self.world.take_launches() {
             self.running.retain(|earlier| earlier.key.epoch == launch.key.epoch);
             match launch.plan {
@@ -109,9 +109,8 @@ fn a_long_step_finishes_among_failures_and_cancels() {
             siege.world.stage(&siege.attempt.0);
             assert_eq!(siege.world.reply(&siege.evaluator, siege.evaluation).map(number), Some(Ok(1)));
 
-            // The steps that waited for it now run.
-            let launches = siege.world.take_launches();
-            launches.iter().for_each(|launch| siege.world.stage(launch));
+            siege.note_launches();
+            siege.running.iter().for_each(|launch| siege.world.stage(launch));
             assert_eq!(number(siege.world.wait(&siege.pest, siege.pending[2])), Ok(4));
         }
     }
@@ -218,11 +217,13 @@ impl Neighbours {
 }
 
 #[test]
-fn readers_that_come_to_nothing_neither_restart_a_long_step_nor_wait_for_it() {
-    for ending in [Ending::Fails, Ending::IsCancelled] {
-        let mut it = Neighbours::new();
-        for round in 0..40 {
+fn steps_that_come_to_nothing_neither_restart_a_long_step_nor_wait_for_it() {
+    let steps = [reading_v(), reading_and_looping(), adding_to("v")];
+    for (step, ending) in steps.iter().flat_map(|it| [(it, Ending::Fails), (it, Ending::IsCancelled)]) {
+        let mut it = Neighbours::running(adding_to("u"), step.clone());
+        for round in 0..80 {
             let spoilt = it.spoil(ending);
+            assert!(it.world.has_aborted(spoilt.key));
             it.world.stage(&spoilt);
             it.world.pass(seconds(3));
             assert!(!it.is_restarted());
@@ -234,33 +235,22 @@ fn readers_that_come_to_nothing_neither_restart_a_long_step_nor_wait_for_it() {
             assert!(it.world.history(&mut it.reader).iter().all(|key| key.starts_with("sound")));
         }
         it.world.stage(&it.launch);
-        assert_eq!(it.world.reply(&it.slow, it.call).map(number), Some(Ok(41)));
-
-        it.world.submit(&mut it.slow, "next");
-        assert!(it.is_restarted(), "the workers have let the spoilt attempts go");
+        assert_eq!(it.world.reply(&it.slow, it.call).map(number), Some(Ok(81)));
     }
 }
 
 #[test]
-fn shards_keep_the_versions_of_a_reader_that_is_set_aside() {
+fn shards_keep_no_version_for_a_reader_that_has_failed() {
     let mut it = Neighbours::new();
     let spoilt = it.spoil(Ending::Fails);
     let mut writer = client_of(&mut it.world, "w", None, adding_to("v"));
     for key in ["a", "b"] {
         let call = it.world.submit(&mut writer, key);
         let launch = it.world.take_launches().remove(0);
-        assert!(launch.watermark.pins.contains(&spoilt.key.ticket));
+        assert!(it.world.has_aborted(spoilt.key) && launch.watermark.pins.is_empty());
         it.world.stage(&launch);
         assert!(matches!(it.world.reply(&writer, call), Some(Ok(_))));
     }
-}
-
-#[test]
-fn a_cancelled_reader_that_goes_on_running_is_stopped() {
-    let mut it = Neighbours::new();
-    it.spoil(Ending::IsCancelled);
-    it.world.pass(seconds(1) + crate::TICK);
-    assert!(it.is_restarted());
 }
 
 /// A step that reads `v`, and has a loop that never ends.
@@ -287,44 +277,7 @@ fn reading_and_looping() -> Step {
 }
 
 #[test]
-fn a_reader_that_fails_on_one_task_does_not_go_on_looping_on_another() {
-    for ending in [Ending::Fails, Ending::IsCancelled] {
-        let mut it = Neighbours::running(adding_to("u"), reading_and_looping());
-        let spoilt = it.spoil(ending);
-        it.world.report(PARAMETER, Report::Failed(spoilt.key, Failure::new(NodeId(0), "a bad batch")));
-        it.world.pass(seconds(1) + crate::TICK);
-        assert!(it.is_restarted());
-    }
-}
-
-#[test]
-fn a_cancelled_reader_whose_loop_has_ended_restarts_nothing() {
-    let mut it = Neighbours::running(adding_to("u"), reading_and_looping());
-    let spoilt = it.spoil(Ending::IsCancelled);
-    it.world.stage(&spoilt);
-    it.world.pass(seconds(5));
-    assert!(!it.is_restarted());
-}
-
-#[test]
-fn steps_that_overlap_for_ever_do_not_keep_a_failed_readers_versions_for_ever() {
-    let mut it = Neighbours::new();
-    it.spoil(Ending::Fails);
-    let mut running = VecDeque::from([it.launch.clone()]);
-    let is_cleared = (0..30).any(|second| {
-        it.world.submit(&mut it.slow, &second.to_string());
-        running.extend(it.world.take_launches());
-        it.world.pass(seconds(1));
-        if running.len() > 2 {
-            it.world.stage(&running.pop_front().unwrap());
-        }
-        running.iter().any(|launch| launch.key.epoch > it.launch.key.epoch)
-    });
-    assert!(is_cleared);
-}
-
-#[test]
-fn readers_that_are_set_aside_do_not_delay_going_on_without_a_silent_machine() {
+fn failed_readers_do_not_delay_going_on_without_a_silent_machine() {
     let copied = |name| adding_with_copies(name, Tensor::scalar(0i64), 4, 2);
     for spoilt in [0, 3] {
         let mut it = Neighbours::running(reading(&[]), reading(&[]));
@@ -341,39 +294,12 @@ fn readers_that_are_set_aside_do_not_delay_going_on_without_a_silent_machine() {
         it.world.send(&mut other, step);
         it.world.submit(&mut other, "second");
         it.world.pass(millis(900));
-        assert_eq!(holders(&it.world), [["machine-0"]; 2], "with {spoilt} set aside");
+        assert_eq!(holders(&it.world), [["machine-0"]; 2], "with {spoilt} failed");
     }
 }
 
 #[test]
-fn no_session_can_pass_for_the_slots_that_are_set_aside() {
-    let mut world = World::new();
-    let mut client = world.stranger("run", None);
-    client.open.session = SessionId(u64::MAX);
-    assert!(matches!(world.open(&mut client), Err(Error::Invalid(_))));
-}
-
-#[test]
-fn only_so_many_readers_are_set_aside() {
-    let mut it = Neighbours::new();
-    (0..=4 * it.world.settings.in_flight).for_each(|_| drop(it.spoil(Ending::Fails)));
-    assert!(it.is_restarted());
-}
-
-#[test]
-fn a_reader_that_is_set_aside_makes_way_for_a_step_that_is_short_of_memory() {
-    let mut it = Neighbours::new();
-    it.spoil(Ending::Fails);
-    let mut large = client_of(&mut it.world, "another", None, adding_to("v"));
-    it.world.submit(&mut large, "large");
-    let launch = it.world.take_launches().remove(0);
-    refuse(&mut it.world, &launch, true);
-    it.world.pass(crate::TICK);
-    assert!(it.world.ledger.workspaces[&it.launch.key.workspace].epoch > it.launch.key.epoch);
-}
-
-#[test]
-fn a_reader_that_is_set_aside_makes_way_for_a_step_that_must_run_singly() {
+fn a_failed_reader_makes_way_for_a_step_that_must_run_singly() {
     let mut it = Neighbours::new();
     let call = it.world.submit(&mut it.reader, "large");
     let launch = it.world.take_launches().remove(0);
@@ -411,4 +337,55 @@ fn a_protected_step_need_not_be_ahead_of_a_cancelled_one_that_it_shares_nothing_
         world.pass(seconds(1));
         assert_eq!(world.take_launches().is_empty(), is_kept);
     }
+}
+
+#[test]
+fn only_the_steps_that_use_an_aborted_write_start_again_and_their_sessions_keep_their_order() {
+    let mut it = Neighbours::running(adding_to("u"), adding_to("v"));
+    let (world, writer) = (&mut it.world, &mut it.reader);
+    let mut follower = client_of(world, "w", None, reading_v());
+    let calls = ["kept", "spoilt", "after"].map(|key| world.submit(writer, key));
+    let (read, pin) = (world.submit(&mut follower, "read"), world.send(&mut follower, Request::Pin));
+    let first = world.take_launches();
+    world.call(writer, Request::Cancel(calls[1])).unwrap();
+    assert_eq!(Vec::from_iter(first.iter().map(|it| world.has_aborted(it.key))), [false, true, true, true]);
+
+    let [after, again] = world.take_launches().try_into().unwrap();
+    assert_eq!([after.versions[0], again.versions[0]], [first[0].key.version(), after.key.version()]);
+    first.iter().for_each(|launch| world.stage(launch));
+    assert_eq!([world.reply(writer, calls[2]), world.reply(&follower, pin)], [None, None]);
+    [after, again].iter().for_each(|launch| world.stage(launch));
+    assert_eq!(number(world.wait(&follower, read)), Ok(3));
+    assert!(world.wait(&follower, pin).is_ok() && !world.has_aborted(it.launch.key));
+}
+
+#[test]
+fn a_machine_gets_no_launch_until_it_has_answered_every_abort() {
+    let mut it = Neighbours::running(adding_to("u"), adding_to("v"));
+    let (world, key) = (&mut it.world, it.launch.key);
+    let calls = ["a", "b"].map(|key| world.submit(&mut it.reader, key));
+    world.take_launches();
+    world.agents[PARAMETER].is_deaf = true;
+    calls.iter().rev().for_each(|&call| drop(world.call(&mut it.reader, Request::Cancel(call))));
+    world.agents[PARAMETER].is_deaf = false;
+    world.submit(&mut it.reader, "next");
+    for _ in calls {
+        assert!(world.take_launches().is_empty());
+        world.report(PARAMETER, Report::Aborted(key.workspace, key.epoch));
+    }
+    assert_eq!(world.take_launches().len(), 1);
+}
+
+#[test]
+fn the_epoch_ends_for_an_agent_that_cannot_abort() {
+    let mut world = World::new();
+    world.agents[PARAMETER].is_of_protocol_11 = true;
+    world.elect();
+    let [mut slow, mut other] = ["u", "v"].map(|name| client_of(&mut world, "w", None, adding_to(name)));
+    world.take_launches();
+    world.submit(&mut slow, "slow");
+    let call = world.submit(&mut other, "spoilt");
+    let spoilt = world.take_launches().remove(1);
+    world.call(&mut other, Request::Cancel(call)).unwrap();
+    assert!(world.take_launches()[0].key.epoch > spoilt.key.epoch && !world.has_aborted(spoilt.key));
 }

@@ -421,7 +421,7 @@ impl Workspace {
             self.close(cx, session, connection);
             self.unshared.push(connection);
         }
-        if has_slots || self.steps.has_stray_attempt() {
+        if has_slots {
             self.end_epoch(cx);
         }
         self.plans.cancel_unwanted_planning(cx);

@@ -201,6 +201,12 @@ impl Workspace {
         }
     }
 
+    pub fn note_aborted(&mut self, cx: &Context, machine: MachineId, epoch: Epoch) {
+        if epoch == cx.state(self.id).epoch {
+            self.shards.note_aborted(machine);
+        }
+    }
+
     /// Takes in which of its shards a task lacks.
     pub fn note_missing_shards(&mut self, cx: &mut Context, task: TaskId, epoch: Epoch, missing: &[ShardId]) {
         if epoch != cx.state(self.id).epoch {

@@ -120,7 +120,12 @@ impl Workspace {
         self.steps.note_collections(cx);
         while self.dropped_by.is_none() {
             self.drop_unwanted_variables(cx);
-            let Some(due) = self.steps.next_due(|request| self.can_perform(cx, request)) else { break };
+            let Some(due) = self.steps.next_due(|request| self.can_perform(cx, request)) else {
+                let Some((abort, machines)) = self.steps.abort_attempts(cx) else { break };
+                self.shards.announce_abort(cx, &abort, machines);
+                self.plans.check_readiness_again();
+                continue;
+            };
             match self.steps.settle(cx, due) {
                 Some(Settled::Committed(committed)) => self.answer_commit(cx, committed),
                 Some(Settled::Failed(failed)) => self.fail_step(cx, failed),

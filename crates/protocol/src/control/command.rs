@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_program::MachineId;
 
 use super::chores::{ChoreOrder, StoreShare};
-use super::epochs::NewEpoch;
+use super::epochs::{Abort, NewEpoch};
 use super::heartbeats::RelayRole;
 use super::joining::{Memo, Welcome};
 use super::plans::Install;
@@ -76,6 +76,8 @@ pub enum Command {
     Discard(Option<WorkspaceId>, ParcelId),
     /// From a client that cannot reach the depot. Answered by [`Report::Forwarded`](super::Report::Forwarded).
     Forward(WorkspaceId, DepotRequest),
+    /// Stops some attempts, and undoes their writes. Answered by [`Report::Aborted`](super::Report::Aborted).
+    Abort(Box<Abort>),
 }
 
 impl Command {
@@ -93,6 +95,7 @@ impl Command {
     pub fn lane(&self) -> Option<u64> {
         let workspace = match self {
             Self::Install(install) => &install.workspace,
+            Self::Abort(abort) => &abort.last.workspace,
             Self::Enter(NewEpoch { workspace, .. })
             | Self::Uninstall(workspace, _)
             | Self::Launch(Launch { key: StepKey { workspace, .. }, .. }, _)
@@ -112,6 +115,10 @@ impl Command {
 
     /// Whether it makes an earlier command of its lane pointless. A cancel must not wait for the feeds of the steps that it stops.
     pub fn supersedes(&self, earlier: &Self) -> bool {
-        matches!((self, earlier), (Self::Enter(new), Self::Launch(launch, _)) if launch.key.epoch < new.epoch)
+        match (self, earlier) {
+            (Self::Enter(new), Self::Launch(launch, _)) => launch.key.epoch < new.epoch,
+            (Self::Abort(abort), Self::Launch(launch, _)) => abort.has_ended(launch.key),
+            _ => false,
+        }
     }
 }

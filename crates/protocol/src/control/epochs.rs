@@ -1,10 +1,10 @@
-//! What a machine should hold when an epoch begins.
+//! What a machine should hold when an epoch begins, and what it should drop within one.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, ShardId, Version, WorkspaceId};
+use crate::{Epoch, ShardId, StepKey, Ticket, Version, WorkspaceId};
 
 /// The start of an epoch, as one machine needs to know it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,4 +35,29 @@ pub struct ShardAssignment {
     /// Whether the shard has gone on without this copy. The task sets it aside, where no step or chore can use it, until it
     /// becomes live again or a stream starts from it.
     pub is_lagging: bool,
+}
+
+/// Takes back some attempts, while their epoch and its other attempts go on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abort {
+    /// The last attempt that has been launched.
+    pub last: StepKey,
+    /// The attempts whose writes are to be undone. They include every attempt that uses those writes, and they ascend.
+    pub undone: Vec<Ticket>,
+    /// The attempts that go on, ascending. Every other one up to `last` is over, so a worker need remember only its latest abort.
+    pub spared: Vec<Ticket>,
+}
+
+impl Abort {
+    /// Whether an attempt is over, by this abort, an earlier one, or its commit.
+    pub fn has_ended(&self, key: StepKey) -> bool {
+        (key.workspace, key.epoch) == (self.last.workspace, self.last.epoch)
+            && key.ticket <= self.last.ticket
+            && self.spared.binary_search(&key.ticket).is_err()
+    }
+
+    /// Whether the write that makes this version is to be undone.
+    pub fn undoes(&self, version: Version) -> bool {
+        version.epoch == self.last.epoch && self.undone.binary_search(&version.ticket).is_ok()
+    }
 }

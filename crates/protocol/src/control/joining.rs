@@ -31,6 +31,9 @@ pub struct Join {
     pub workspaces: Vec<WorkspaceId>,
     /// The last that a leader has given it.
     pub memo: Option<Box<Memo>>,
+    /// Whether it obeys [`Command::Abort`](super::Command::Abort), which an agent of protocol 11 would skip.
+    #[serde(default)]
+    pub can_abort: bool,
 }
 
 /// What a new cluster must know of a store that may have been put back from a backup.

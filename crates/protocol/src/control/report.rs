@@ -98,4 +98,6 @@ pub enum Report {
     Filled(ParcelId),
     /// Answers a [`Command::Forward`](super::Command::Forward).
     Forwarded(DepotAnswer),
+    /// The agent has obeyed one more [`Command::Abort`](super::Command::Abort), and each task will before it sees any later message.
+    Aborted(WorkspaceId, Epoch),
 }

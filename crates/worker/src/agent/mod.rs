@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::NodeId;
 use stepwise_program::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{
-    ChoreError, ChoreOutput, Command, Host, NewEpoch, Report, RoundTrip, Welcome,
+    Abort, ChoreError, ChoreOutput, Command, Host, NewEpoch, Report, RoundTrip, Welcome,
 };
 use stepwise_protocol::step::Failure;
 use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
@@ -258,6 +258,7 @@ impl Agent {
                 .outputs
                 .extend(members.into_iter().map(|member| AgentOutput::Peer(member, PeerMessage::Pong))),
             Command::Enter(epoch) => self.enter(epoch),
+            Command::Abort(abort) => self.abort(abort),
             Command::ForgetWorkspace(workspace) => drop(self.change_counts().remove(&workspace)),
             Command::Witness(workspace, change_count) => {
                 let highest = self.change_counts().entry(workspace).or_default();
@@ -408,6 +409,18 @@ impl Agent {
         let enter = |(task, held)| AgentOutput::Task(task, ToTask::Enter(workspace, epoch, held));
         self.outputs.extend((0..).zip(held).map(enter));
         self.outputs.push(AgentOutput::Leader(Report::Entered(workspace, epoch)));
+    }
+
+    fn abort(&mut self, abort: Box<Abort>) {
+        if !self.executor.abort(&abort) {
+            return;
+        }
+        self.staging.retain(|&key, _| !abort.has_ended(key));
+        self.piggyback.keep_only(|key| !abort.has_ended(key));
+        self.reassembly.keep_only(|key| self.executor.is_live(key));
+        let answer = Report::Aborted(abort.last.workspace, abort.last.epoch);
+        self.tell_tasks(AgentOutput::Task, &ToTask::Abort(abort));
+        self.outputs.push(AgentOutput::Leader(answer));
     }
 
     fn send_trace(&mut self, workspace: WorkspaceId, trace: TraceId) {

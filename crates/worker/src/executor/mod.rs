@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use stepwise_graph::NodeId;
 use stepwise_program::{EdgeId, Place, Program};
+use stepwise_protocol::control::Abort;
 use stepwise_protocol::step::{Failure, Launch, Shortage, Transfer, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, Ticket, TraceId, VariableId, Version, WorkspaceId};
 use stepwise_shard::Shard;
@@ -69,7 +70,6 @@ pub enum Event {
 type RunId = u64;
 
 /// How far a workspace has come.
-#[derive(Clone, Copy)]
 struct Standing {
     epoch: Epoch,
     committed: Ticket,
@@ -77,6 +77,8 @@ struct Standing {
     floor: Ticket,
     /// False from losing the leader until a leader names the epoch again.
     open: bool,
+    /// The latest in the epoch. Launches and transfers of the attempts that it has ended may still be on their way.
+    abort: Option<Box<Abort>>,
 }
 
 /// The steps in flight in one process.
@@ -152,12 +154,28 @@ impl Executor {
         if order.is_ge() {
             let same = before.filter(|_| order.is_eq());
             let (committed, floor) = same.map_or(Default::default(), |at| (at.committed, at.floor));
-            self.standings.insert(workspace, Standing { epoch, committed, floor, open: true });
+            let abort = same.and_then(|at| at.abort.clone());
+            self.standings.insert(workspace, Standing { epoch, committed, floor, open: true, abort });
             // The last epoch is that of a dropped workspace, whose id is never used again.
             self.standings.retain(|_, standing| standing.epoch != Epoch(u64::MAX));
             self.drop_stale();
         }
         order
+    }
+
+    /// Drops the attempts that `abort` ends. False if its epoch is not the current one.
+    pub fn abort(&mut self, abort: &Abort) -> bool {
+        let standing = self.standings.get_mut(&abort.last.workspace);
+        let Some(standing) = standing.filter(|at| at.open && at.epoch == abort.last.epoch) else {
+            return false;
+        };
+        standing.abort = Some(Box::new(abort.clone()));
+        for (_, run) in self.runs.iter().filter(|(_, run)| abort.has_ended(run.key)) {
+            self.registers.note_end(run.claim.plan, run.key);
+        }
+        self.drop_stale();
+        self.wake_register_waiters();
+        true
     }
 
     /// Drops every plan and step, and takes no more until a workspace's epoch is named again.
@@ -403,5 +421,10 @@ impl Executor {
 
 /// The leader launches nothing in an epoch until every machine has entered it, so a later one cannot occur.
 fn is_live(standings: &BTreeMap<WorkspaceId, Standing>, key: StepKey) -> bool {
-    standings.get(&key.workspace).is_some_and(|at| at.open && at.epoch == key.epoch && at.floor < key.ticket)
+    standings.get(&key.workspace).is_some_and(|at| {
+        at.open
+            && at.epoch == key.epoch
+            && at.floor < key.ticket
+            && at.abort.as_ref().is_none_or(|abort| !abort.has_ended(key))
+    })
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use stepwise_data::{TensorRead, TensorRows};
 use stepwise_graph::ops::Outputs;
 use stepwise_program::{Action, Instruction};
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOrder, ShardAssignment, StoreShare};
+use stepwise_protocol::control::{Abort, Chore, ChoreError, ChoreOrder, ShardAssignment, StoreShare};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::hedging::LateCalls;
 use stepwise_protocol::step::Watermark;
@@ -77,14 +77,21 @@ impl From<Event> for TaskOutput {
 /// Each launch that has not been folded keeps about one more write.
 const MOST_UNFOLDED: usize = 8;
 
-/// A workspace's new epoch, which its shards have yet to enter because large writes are still being undone.
-struct Entering {
-    epoch: Epoch,
-    /// Within an epoch, only a copy that has begun to lag is rewound.
-    is_new_epoch: bool,
-    assignments: Vec<ShardAssignment>,
+/// What a workspace's shards have yet to do, because large writes are still being undone.
+struct Undoing {
+    cause: Cause,
     /// The workspace's later messages, which wait for that.
     held: Vec<ToTask>,
+}
+
+enum Cause {
+    /// Within an epoch, only a copy that has begun to lag is rewound.
+    Epoch {
+        epoch: Epoch,
+        is_new_epoch: bool,
+        assignments: Vec<ShardAssignment>,
+    },
+    Abort(Box<Abort>),
 }
 
 /// One task, without its channel and its store.
@@ -108,7 +115,7 @@ pub struct Task {
     unfolded: Vec<(WorkspaceId, Watermark)>,
     /// See [`Self::take_released_bytes`].
     released_bytes: usize,
-    entering: BTreeMap<WorkspaceId, Entering>,
+    undoing: BTreeMap<WorkspaceId, Undoing>,
     outputs: Vec<TaskOutput>,
 }
 
@@ -156,13 +163,13 @@ impl Task {
             && self.streams.is_empty()
             && self.lagging.is_empty()
             && self.unfolded.is_empty()
-            && self.entering.is_empty()
+            && self.undoing.is_empty()
     }
 
     /// Hears from its agent.
     pub fn handle(&mut self, message: ToTask) {
-        if let Some(entering) = message.workspace().and_then(|workspace| self.entering.get_mut(&workspace)) {
-            return entering.held.push(message);
+        if let Some(undoing) = message.workspace().and_then(|workspace| self.undoing.get_mut(&workspace)) {
+            return undoing.held.push(message);
         }
         if !matches!(message, ToTask::Launch(_) | ToTask::Transfer(_)) {
             self.catch_up();
@@ -171,8 +178,8 @@ impl Task {
             ToTask::Store(store) => self.outputs.push(TaskOutput::UseStore(store)),
             ToTask::Reset => {
                 // What is held is from the lost leader, and must be dealt with before the answer.
-                while !self.entering.is_empty() {
-                    self.advance_entering();
+                while !self.undoing.is_empty() {
+                    self.advance_undoing();
                 }
                 self.executor.reset();
                 self.chores.reset();
@@ -183,6 +190,7 @@ impl Task {
                 self.outputs.push(TaskOutput::Agent(FromTask::Reset));
             }
             ToTask::Enter(workspace, epoch, shards) => self.enter(workspace, epoch, shards),
+            ToTask::Abort(abort) => self.abort(abort),
             ToTask::Install(plan, program, variables) => {
                 for Instruction { action, .. } in program.instructions.iter().filter(|it| it.inputs.len() > 1)
                 {
@@ -330,12 +338,12 @@ impl Task {
 
     /// Whether [`Self::advance_chores`] has anything to do.
     pub fn has_chores(&self) -> bool {
-        self.chores.is_ready() || !self.unfolded.is_empty() || !self.entering.is_empty()
+        self.chores.is_ready() || !self.unfolded.is_empty() || !self.undoing.is_empty()
     }
 
     /// What its saves have yet to copy, unless it has a chore that steps are waiting for.
     pub fn unsaved_bytes(&self) -> Option<usize> {
-        self.chores.unsaved_bytes().filter(|_| self.entering.is_empty())
+        self.chores.unsaved_bytes().filter(|_| self.undoing.is_empty())
     }
 
     /// How much of their machine's budget its saves have.
@@ -356,7 +364,7 @@ impl Task {
     /// Does a slice of a chore, short enough that no step notices.
     pub fn advance_chores(&mut self) {
         self.catch_up();
-        self.advance_entering();
+        self.advance_undoing();
         let earlier = self.outputs.len();
         if let Some((workspace, shard, version)) = self.chores.advance(&mut self.shards, &mut self.outputs) {
             self.executor.version_arrived(workspace, shard, version);
@@ -439,11 +447,30 @@ impl Task {
         let order = self.executor.enter(workspace, epoch);
         self.uploads.keep_only(|id| self.executor.awaits(id));
         let is_new_epoch = order.is_gt();
-        if order.is_ge() && !self.rewind_some(workspace, &assignments, is_new_epoch) {
-            self.entering.insert(workspace, Entering { epoch, is_new_epoch, assignments, held: Vec::new() });
-        } else if order.is_ge() {
-            self.take_assignments(workspace, epoch, &assignments, is_new_epoch);
+        if order.is_ge() {
+            let cause = Cause::Epoch { epoch, is_new_epoch, assignments };
+            self.undo_some(workspace, Undoing { cause, held: Vec::new() });
         }
+    }
+
+    fn abort(&mut self, abort: Box<Abort>) {
+        if self.executor.abort(&abort) {
+            self.uploads.keep_only(|id| self.executor.awaits(id));
+            self.undo_some(abort.last.workspace, Undoing { cause: Cause::Abort(abort), held: Vec::new() });
+        }
+    }
+
+    /// Undoes some of the aborted attempts' writes. False if any are left.
+    ///
+    /// Rule: an aborted write is undone before the shard hears of any later launch or watermark.
+    fn rewind_aborted(&mut self, abort: &Abort) -> bool {
+        let mut budget = self.executor.thresholds().old_rows_budget;
+        let mut own = self.shards.iter_mut().filter(|((owner, _), _)| *owner == abort.last.workspace);
+        own.all(|(_, shard)| {
+            let before = shard.version_before(|version| abort.undoes(version));
+            Probe::WriteUndoneWithinEpoch.hit_if(before.is_some());
+            before.is_none_or(|version| shard.rewind_within(version, &mut budget))
+        })
     }
 
     /// Undoes some of the writes that the assignments take back. False if any are left, or any of the last epoch's folds.
@@ -464,24 +491,27 @@ impl Task {
         is_folded && assignments.iter().all(rewind)
     }
 
-    fn advance_entering(&mut self) {
-        if !self.entering.is_empty() {
+    fn advance_undoing(&mut self) {
+        if !self.undoing.is_empty() {
             self.catch_up();
         }
-        for workspace in self.entering.keys().copied().collect::<Vec<_>>() {
-            let entering = self.entering.remove(&workspace).expect("only this loop takes it away");
-            if self.rewind_some(workspace, &entering.assignments, entering.is_new_epoch) {
-                self.take_assignments(
-                    workspace,
-                    entering.epoch,
-                    &entering.assignments,
-                    entering.is_new_epoch,
-                );
-                entering.held.into_iter().for_each(|message| self.handle(message));
-            } else {
-                self.entering.insert(workspace, entering);
-            }
+        for workspace in self.undoing.keys().copied().collect::<Vec<_>>() {
+            let undoing = self.undoing.remove(&workspace).expect("only this loop takes it away");
+            self.undo_some(workspace, undoing);
         }
+    }
+
+    fn undo_some(&mut self, workspace: WorkspaceId, undoing: Undoing) {
+        match &undoing.cause {
+            Cause::Epoch { epoch, is_new_epoch, assignments }
+                if self.rewind_some(workspace, assignments, *is_new_epoch) =>
+            {
+                self.take_assignments(workspace, *epoch, assignments, *is_new_epoch)
+            }
+            Cause::Abort(abort) if self.rewind_aborted(abort) => {}
+            _ => return drop(self.undoing.insert(workspace, undoing)),
+        }
+        undoing.held.into_iter().for_each(|message| self.handle(message));
     }
 
     fn take_assignments(

@@ -225,8 +225,8 @@ fn saves_hold_bounded_buffers_and_none_waits_for_a_lower_priority() {
     assert_eq!(Vec::from_iter(buffers), [1, 2, 3, 4, 6].map(|tenant| (tenant, 8 << 20)));
 }
 
-#[test]
-fn a_copy_that_begins_to_lag_is_rewound_in_slices() {
+/// Its shard has staged the writes of tickets 1 to 3, each of which takes a turn to undo.
+fn with_large_writes() -> Task {
     let (mut task, row) = (Task::default(), [1, Thresholds::default().old_rows_budget / 8]);
     enter(&mut task, 1, VERSION);
     let mut shard =
@@ -238,6 +238,29 @@ fn a_copy_that_begins_to_lag_is_rewound_in_slices() {
         shard.stage(version, &[stepwise_graph::UpdateKind::ScatterAssign], &mut inputs).unwrap();
     }
     task.shards.insert((WORKSPACE, SHARD), shard);
+    task
+}
+
+#[test]
+fn aborted_writes_are_undone_in_slices_before_a_watermark_passes_them() {
+    let mut task = with_large_writes();
+    let last = stepwise_protocol::StepKey { workspace: WORKSPACE, epoch: Epoch(1), ticket: Ticket(3) };
+    let abort = Abort { last, undone: vec![Ticket(2), Ticket(3)], spared: vec![Ticket(1)] };
+    task.handle(ToTask::Abort(Box::new(abort)));
+    task.handle(ToTask::Advance(
+        WORKSPACE,
+        Epoch(1),
+        Watermark { committed: Ticket(4), ..Watermark::default() },
+    ));
+    assert_eq!(task.shards[&(WORKSPACE, SHARD)].head().ticket, Ticket(2));
+    (0..3).for_each(|_| task.advance_chores());
+    let shard = &task.shards[&(WORKSPACE, SHARD)];
+    assert!(shard.head().ticket == Ticket(1) && !shard.has_past() && task.is_idle());
+}
+
+#[test]
+fn a_copy_that_begins_to_lag_is_rewound_in_slices() {
+    let mut task = with_large_writes();
     let lagging = ShardAssignment {
         shard: SHARD,
         rows: 0..ROWS,

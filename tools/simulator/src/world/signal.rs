@@ -98,7 +98,7 @@ impl Signal {
             Self::Received(_, Message::Command(command)) => match command {
                 Command::Launch(..) => Some(Cue::Launch),
                 Command::Install(_) => Some(Cue::Install),
-                Command::Enter(_) => Some(Cue::NewEpoch),
+                Command::Enter(_) | Command::Abort(_) => Some(Cue::NewEpoch),
                 Command::Chore(order) => Some(match order.chore {
                     Chore::Load(_) | Chore::LoadSuccessor(_) | Chore::Import(_) | Chore::CancelImport(_) => {
                         Cue::Load

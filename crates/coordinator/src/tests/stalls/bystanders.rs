@@ -68,17 +68,18 @@ fn a_long_step_finishes_beside_a_session_that_keeps_reconnecting() {
     world.launches = None;
     world.run(&mut flapping, "first").unwrap();
     world.take_launches();
-    let mut calls = None;
+    let (mut calls, mut short) = (None, None);
     let outcome = long_step_under(&mut world, &mut long, |world| {
         world.open(&mut flapping).unwrap();
         let compile = Request::Compile(CompiledId(0), Box::new(adding_to("far")), Placer::Cost);
         world.send_as(&flapping, CallId(2), compile);
         calls = Some([world.submit(&mut flapping, "short"), world.send(&mut flapping, Request::Save)]);
+        short = world.launches.as_ref().unwrap().back().cloned();
     });
     assert!(outcome.is_ok(), "{outcome:?}");
 
     world.pass(seconds(1));
-    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    world.stage(&short.unwrap());
     assert!(calls.unwrap().iter().all(|&call| world.wait(&flapping, call).is_ok()));
 }
 
@@ -259,7 +260,6 @@ fn a_long_search_for_a_plan_outlasts_a_few_faults_but_not_ten() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: cancels_restart_another_sessions_slow_step")]
 fn another_sessions_cancels_do_not_make_a_step_of_twelve_seconds_take_thirty() {
     let (mut world, mut near, mut far) = apart();
     let mut second = 0;
@@ -271,7 +271,7 @@ fn another_sessions_cancels_do_not_make_a_step_of_twelve_seconds_take_thirty() {
         }
     });
     assert!(outcome.is_ok(), "{outcome:?}");
-    assert!(took <= seconds(30), "known issue: cancels_restart_another_sessions_slow_step");
+    assert!(took <= seconds(13), "{took:?}");
 }
 
 #[test]

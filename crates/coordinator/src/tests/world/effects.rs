@@ -152,6 +152,15 @@ impl World {
                     );
                 }
             }
+            Command::Abort(abort) => {
+                for (_, versions) in
+                    self.agents[machine].versions.iter_mut().filter(|(it, _)| it.0 == abort.last.workspace)
+                {
+                    versions.retain(|&version| !abort.undoes(version));
+                }
+                self.queue_report(machine, Report::Aborted(abort.last.workspace, abort.last.epoch));
+                self.agents[machine].last_abort = Some(abort);
+            }
             Command::Welcome(welcome) => {
                 let agent = &mut self.agents[machine];
                 if agent.cluster.replace(welcome.cluster) == Some(welcome.cluster) {

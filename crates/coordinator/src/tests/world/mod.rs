@@ -16,8 +16,8 @@ use stepwise_protocol::client::{
     CallId, CompiledId, Error, Open, Progress, Reply, Request, SessionId, Submit,
 };
 use stepwise_protocol::control::{
-    Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Host, InstalledPart, Join, Liveness, Memo,
-    NewEpoch, Recipe, Report, SaveOrder, SlowLink, TaskHealth,
+    Abort, Chore, ChoreError, ChoreOrder, ChoreOutput, Command, Health, Host, InstalledPart, Join, Liveness,
+    Memo, NewEpoch, Recipe, Report, SaveOrder, SlowLink, TaskHealth,
 };
 use stepwise_protocol::deadline::{CallKind, Waiter};
 use stepwise_protocol::step::Launch;
@@ -74,6 +74,8 @@ pub struct Agent {
     boots: u64,
     cluster: Option<ClusterId>,
     pub memo: Option<Box<Memo>>,
+    pub is_of_protocol_11: bool,
+    pub last_abort: Option<Box<Abort>>,
     pub change_counts: BTreeMap<WorkspaceId, ChangeCount>,
     versions: BTreeMap<(WorkspaceId, ShardId), BTreeSet<Version>>,
 }
@@ -390,6 +392,11 @@ impl World {
         self.launches.replace(VecDeque::new()).unwrap_or_default().into()
     }
 
+    /// Whether a machine has been told to drop this attempt, within its epoch.
+    pub fn has_aborted(&self, key: stepwise_protocol::StepKey) -> bool {
+        self.agents.iter().filter_map(|agent| agent.last_abort.as_ref()).any(|abort| abort.has_ended(key))
+    }
+
     pub fn stage(&mut self, launch: &Launch) {
         self.queue_staged(launch);
         self.settle();
@@ -582,6 +589,7 @@ impl World {
             address: String::new(),
             upload_address: format!("machine-{machine}:1"),
             spare: false,
+            can_abort: !self.agents[machine].is_of_protocol_11,
             zone: self.agents[machine].zone.into(),
             tasks: [task].into_iter().chain(self.agents[machine].idle_life.map(|_| idle)).collect(),
             health: self.health(machine),

@@ -66,6 +66,7 @@ impl Machine {
             health: Health { tasks: tasks.iter().map(TaskProcess::health).collect(), ..Health::default() },
             workspaces: Vec::new(),
             memo: None,
+            can_abort: true,
         };
         let delay = env.random.around(TICK);
         env.post(me, delay, Signal::Tick);
