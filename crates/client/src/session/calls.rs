@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use stepwise_protocol::client::{CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit};
+use stepwise_graph::{FedIds, Step};
+use stepwise_protocol::client::{
+    AbsentRows, ArrivingSteps, CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit,
+};
 use stepwise_protocol::deadline::{CallKind, Waiter};
 use stepwise_protocol::limits::Limit;
 use stepwise_protocol::parcel::{self, FeedOutline};
@@ -85,10 +88,29 @@ struct Compiled {
 }
 
 impl Compiled {
-    fn meaning(&mut self) -> Meaning {
+    fn step(&self) -> &Step {
         let Request::Recompile(_, step, _) = &self.request else { unreachable!("it is kept as such") };
-        *self.meaning.get_or_insert_with(|| Meaning::of(step))
+        step
     }
+
+    fn meaning(&mut self) -> Meaning {
+        *self.meaning.insert(self.meaning.unwrap_or_else(|| Meaning::of(self.step())))
+    }
+}
+
+/// Whether the leader may find that a step touches any of these rows. It sees only the feeds that are in no parcel.
+fn may_touch(step: &Step, fed_ids: &FedIds, submit: &Submit, absent: &AbsentRows) -> bool {
+    let ids = fed_ids.evaluate_known(|position| match &submit.outline {
+        Some(outline) => outline.items.get(position)?.value(),
+        None => submit.feeds.get(position),
+    });
+    step.graph.variables().iter().zip(ids).any(|(variable, ids)| {
+        let Some(ranges) = absent.get(&variable.name) else { return false };
+        let is_absent =
+            |&id: &i64| usize::try_from(id).is_ok_and(|row| ranges.iter().any(|it| it.contains(&row)));
+        // Even no ids are sent to some shard.
+        ids.is_none_or(|ids| ids.is_empty() || ids.iter().any(is_absent))
+    })
 }
 
 /// Steps that stand or fall together: see [`Submit::streak`].
@@ -213,13 +235,24 @@ impl Calls {
         self.pending.iter().find(|(_, call)| call.step().is_some()).map(|(&id, _)| id)
     }
 
-    /// The earliest step of each compiled step, among those from `first` on.
-    pub(super) fn first_steps(&self, first: CallId) -> BTreeMap<CompiledId, CallId> {
-        let mut steps = BTreeMap::new();
-        for (&id, call) in self.pending.range(first..).rev() {
-            steps.extend(call.step().map(|step| (step.compiled, id)));
+    /// The earliest step of each compiled step that has yet to arrive and may need an absent shard, and since when it is stalled.
+    pub(super) fn first_stalled_steps(&self, arriving: &ArrivingSteps) -> Vec<(CallId, Duration)> {
+        let (mut stalled, mut fed_ids) = (BTreeMap::new(), BTreeMap::new());
+        for (&id, call) in self.pending.range(arriving.first..) {
+            let Some(submit) = call.step().filter(|it| !stalled.contains_key(&it.compiled)) else { continue };
+            let Some(&since) = arriving.stalled_since.get(&submit.compiled) else { continue };
+            let step = self.compiled[&submit.compiled].step();
+            let is_stalled = arriving.absent_rows.as_ref().is_none_or(|absent| {
+                may_touch(
+                    step,
+                    fed_ids.entry(submit.compiled).or_insert_with(|| FedIds::new(step)),
+                    submit,
+                    absent,
+                )
+            });
+            stalled.extend(is_stalled.then_some((submit.compiled, (id, since))));
         }
-        steps
+        stalled.into_values().collect()
     }
 
     /// The saves and pins that were made after some step, among the calls from `first` on.

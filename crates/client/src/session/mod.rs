@@ -391,10 +391,8 @@ impl Session {
     fn charge_arriving_steps(&mut self, progress: &Progress, answered_at: Duration) {
         let Some(arriving) = &progress.arriving else { return };
         let time = |since| answered_at.saturating_sub(progress.now.saturating_sub(since))..answered_at;
-        for (compiled, step) in self.calls.first_steps(arriving.first) {
-            if let Some(&since) = arriving.stalled_since.get(&compiled) {
-                self.account.charge(Scope::From(step), Cause::Silence, time(since));
-            }
+        for (step, since) in self.calls.first_stalled_steps(arriving) {
+            self.account.charge(Scope::From(step), Cause::Silence, time(since));
         }
         for call in self.calls.snapshots_behind_steps(arriving.first) {
             self.account.charge(Scope::Only(call), Cause::Silence, time(arriving.snapshots_stalled_since));

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use stepwise_client::session::Outcome;
+use stepwise_graph::{Graph, Initializer, Op, Step, TensorType, UpdateKind, Variable};
+use stepwise_program::Placer;
 use stepwise_protocol::client::{
     ArrivingSteps, CallId, CompiledId, FIRST_UNASKED_PING, Progress, Reply, Request, Work,
 };
 use stepwise_protocol::deadline::{Cause, Scope, Stalls};
+use stepwise_tensor::{DType, Tensor};
 
 use super::{World, committed, unknown};
 
@@ -127,6 +130,7 @@ fn an_arriving_step_fails_in_time_for_a_shard_of_its_own_and_for_no_other() {
                 first,
                 stalled_since: [(compiled, since)].into(),
                 snapshots_stalled_since: since,
+                absent_rows: None,
             });
             Progress { now, arriving, ..Progress::default() }
         })
@@ -149,8 +153,12 @@ fn a_save_or_a_read_behind_an_arriving_step_fails_in_time_for_any_shard() {
             world.pass(1);
             let now = Duration::from_secs(second);
             let snapshots_stalled_since = now.saturating_sub(Duration::from_secs(10));
-            let arriving =
-                ArrivingSteps { first: CallId(0), stalled_since: [].into(), snapshots_stalled_since };
+            let arriving = ArrivingSteps {
+                first: CallId(0),
+                stalled_since: [].into(),
+                snapshots_stalled_since,
+                absent_rows: None,
+            };
             let answer =
                 Ok(Reply::Progress(Progress { now, arriving: Some(arriving), ..Progress::default() }));
             world.session.received(world.now, link, CallId(FIRST_UNASKED_PING.0 + second), answer);
@@ -162,4 +170,40 @@ fn a_save_or_a_read_behind_an_arriving_step_fails_in_time_for_any_shard() {
         assert!(!ends(request, false), "the leader judges a call that has arrived");
     }
     assert!(!ends(Request::Status, true));
+}
+
+#[test]
+fn an_arriving_step_is_stalled_only_if_its_own_rows_are_absent() {
+    let mut graph = Graph::default();
+    let (cuts, role, constraint, origin) = Default::default();
+    let (name, dtype, init) = ("table".into(), DType::I64, Initializer::Value(Tensor::scalar(0i64)));
+    let table =
+        Variable { name, dtype, shape: vec![4], shards: 2, cuts, copies: 1, role, init, constraint, origin };
+    let table = graph.declare(table).unwrap();
+    let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();
+    let id = add(Op::Input { name: "id".into(), ty: TensorType::fixed(DType::I64, &[]) }, &[]).into();
+    let update = add(Op::Update(table, UpdateKind::ScatterAssign), &[id, id]);
+    let sets_a_row = Step::prune(&graph, &[id], &[], &[update]).unwrap();
+    for (absent, seconds, outcome) in [(0..2, 26, Some(unknown("row 1"))), (2..4, 60, None)] {
+        let mut world = World::new();
+        world.step = world.session.compile(world.now, sets_a_row.clone(), Placer::Cost).1;
+        world.settle();
+        let (step, began) = (world.submit("row 1"), world.now);
+        let link = world.seen[0].0;
+        world.frozen.push("a");
+        for second in 0..seconds {
+            world.pass(1);
+            let since = (world.now - began).saturating_sub(Duration::from_secs(10));
+            let arriving = Some(ArrivingSteps {
+                first: step,
+                stalled_since: [(world.step, since)].into(),
+                snapshots_stalled_since: since,
+                absent_rows: Some([("table".into(), vec![absent.clone()])].into()),
+            });
+            let answer =
+                Ok(Reply::Progress(Progress { now: world.now - began, arriving, ..Progress::default() }));
+            world.session.received(world.now, link, CallId(FIRST_UNASKED_PING.0 + second), answer);
+        }
+        assert_eq!(world.outcomes.remove(&step), outcome);
+    }
 }

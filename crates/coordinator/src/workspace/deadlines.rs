@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_protocol::client::{ArrivingSteps, CallId, Progress, SessionId};
+use stepwise_protocol::client::{AbsentRows, ArrivingSteps, CallId, Progress, SessionId};
 use stepwise_protocol::deadline::{Cause, Scope};
 use stepwise_protocol::timing::{PROMISED_BOUND, UNNOTICED};
 
@@ -17,11 +17,15 @@ use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
+use crate::shards::AbsentShard;
 use crate::wait::Wait;
 
 /// The queued steps are checked for shards that are out of reach at every tick, unless their feeds are so large that the leader
 /// would go through more than this in a second.
 const CHECKED_BYTES_A_SECOND: f64 = 64e6;
+/// The most ranges of absent rows that a client is sent, since its link is full. Beyond that, a step that has yet to arrive is taken to
+/// need all the shards of its variables.
+const MOST_ABSENT_RANGES: usize = 256;
 
 impl Workspace {
     /// Tells a client what its calls are waiting for.
@@ -149,7 +153,8 @@ impl Workspace {
     ///
     /// Rule: a step that is still on a thin link is in its queue too.
     pub fn arriving_steps(&self, cx: &Context, session: SessionId, first: CallId) -> Option<ArrivingSteps> {
-        let absent = self.shards.out_of_reach(cx).into_iter().filter_map(|(name, shards)| {
+        let shards = self.shards.out_of_reach(cx);
+        let absent = shards.iter().filter_map(|(&name, shards)| {
             Some((name, lately(shards.iter().map(|shard| shard.since).min()?, cx.now).start))
         });
         let absent: BTreeMap<_, _> = absent.collect();
@@ -158,7 +163,34 @@ impl Workspace {
             let variables = compiled.step.graph.variables().iter();
             Some((id, *variables.filter_map(|variable| absent.get(variable.name.as_str())).min()?))
         });
-        Some(ArrivingSteps { first, stalled_since: stalls.collect(), snapshots_stalled_since })
+        let absent_rows = self.absent_rows(cx, session, &shards);
+        Some(ArrivingSteps { first, stalled_since: stalls.collect(), snapshots_stalled_since, absent_rows })
+    }
+
+    /// The rows for which a session's steps would need one of these shards, unless they are too many to list.
+    fn absent_rows(
+        &self,
+        cx: &Context,
+        session: SessionId,
+        absent: &BTreeMap<&str, Vec<AbsentShard>>,
+    ) -> Option<AbsentRows> {
+        let (metadata, mut listed, mut room) = (cx.metadata(self.id), AbsentRows::new(), MOST_ABSENT_RANGES);
+        for (_, compiled) in self.plans.compiled_by(session) {
+            let graph = &compiled.step.graph;
+            let entries = || graph.variables().iter().filter_map(|it| Some(metadata.variable(&it.name)?.1));
+            for (entry, shards) in entries().filter_map(|entry| Some((entry, absent.get(entry.name())?))) {
+                // A first write needs every shard, and variables that are divided alike are planned on the same shards.
+                let is_first_write = entry.is_pristine()
+                    && compiled.writes.iter().any(|&it| graph.variable(it).name == entry.name());
+                for alike in entries().filter(|other| other.sharding() == entry.sharding()) {
+                    room = room.checked_sub(shards.len())?;
+                    let rows =
+                        |it: &AbsentShard| if is_first_write { 0..usize::MAX } else { it.rows.clone() };
+                    listed.entry(alike.name().into()).or_default().extend(shards.iter().map(rows));
+                }
+            }
+        }
+        Some(listed)
     }
 
     /// Fails the calls in the queues and in the order that have had too many stalls. A step takes its session's later steps along.

@@ -1,6 +1,7 @@
 //! The answer to a client's ping.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,13 @@ pub struct ArrivingSteps {
     pub stalled_since: BTreeMap<CompiledId, Duration>,
     /// The same for a save or a read that follows such a step, since it takes all of the workspace's shards.
     pub snapshots_stalled_since: Duration,
+    /// If it is given, those compiled steps are stalled only with feeds that may touch these rows of these variables.
+    #[serde(default)]
+    pub absent_rows: Option<AbsentRows>,
 }
+
+/// For some variables, by name, the rows that a step cannot use just now.
+pub type AbsentRows = BTreeMap<String, Vec<Range<usize>>>;
 
 /// The kind of work that a session is waiting for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! A link that is busy with a large feed is told from one that has stalled.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stepwise_program::Placer;
@@ -101,11 +102,14 @@ fn a_step_that_is_still_arriving_is_stalled_while_a_shard_that_it_may_need_is_ou
     assert_eq!(stalls.stalled_for(other, now), Duration::ZERO, "its other steps need no such shard");
     let (first, since) = (earlier.next(), now - seconds(10));
     let stalled_since = [(far, since)].into();
-    assert_eq!(arriving, Some(ArrivingSteps { first, stalled_since, snapshots_stalled_since: since }));
+    let absent_rows = Some([("far".into(), vec![0..2, 2..4])].into());
+    assert_eq!(
+        arriving,
+        Some(ArrivingSteps { first, stalled_since, snapshots_stalled_since: since, absent_rows })
+    );
 }
 
 #[test]
-#[should_panic(expected = "known issue: arriving_step_fails_for_rows_that_it_leaves_alone")]
 fn an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows() {
     let mut world = World::new();
     let mut client = scatterer(&mut world);
@@ -116,8 +120,16 @@ fn an_arriving_step_is_not_stalled_by_a_shard_that_has_none_of_its_rows() {
     let step = set_first_row(&mut world, &mut client, "near");
     world.pass(seconds(1));
     assert_eq!(world.reply(&client, step).map(|outcome| outcome.map(drop)), Some(Ok(())));
-    let is_spared = arriving.is_none_or(|arriving| arriving.stalled_since.is_empty());
-    assert!(is_spared, "known issue: arriving_step_fails_for_rows_that_it_leaves_alone");
+    assert_eq!(arriving.unwrap().absent_rows.unwrap()["table"], [Range { start: 2, end: 4 }]);
+}
+
+#[test]
+fn an_arriving_first_write_needs_all_of_its_tables_rows() {
+    let mut world = World::new();
+    let client = scatterer(&mut world);
+    world.agents[1].stalled = Some(Vec::new());
+    let arriving = unasked_progress(&mut world, &client).arriving;
+    assert_eq!(arriving.unwrap().absent_rows.unwrap()["table"][0], 0..usize::MAX);
 }
 
 #[test]
