@@ -17,6 +17,8 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const PINGS_A_SECOND: u32 = 800;
 /// Round trips say nothing of a machine that has not been pinged for this long.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+/// A link that is merely full lets a ping through promptly at least once in this many steps.
+const STEPS_TO_DRAIN: u32 = 2;
 
 #[derive(Debug, Default)]
 pub struct Pings {
@@ -35,6 +37,8 @@ struct Record {
     pauses: [Duration; 2],
     round_trips: RecentDelays,
     quickest: Option<Duration>,
+    /// When it last answered about as quickly as that.
+    prompt_at: Duration,
 }
 
 impl Record {
@@ -84,7 +88,11 @@ impl Pings {
         }
         let round_trip = now - record.pinged_at;
         record.round_trips.push(round_trip);
-        record.quickest = Some(record.quickest.map_or(round_trip, |quickest| quickest.min(round_trip)));
+        let quickest = record.quickest.map_or(round_trip, |quickest| quickest.min(round_trip));
+        record.quickest = Some(quickest);
+        if !stands_out(round_trip, quickest) {
+            record.prompt_at = now;
+        }
         Some(round_trip)
     }
 
@@ -93,6 +101,21 @@ impl Pings {
         let best = self.machines.values().filter_map(|record| record.quickest).min();
         let own = self.machines.get(&machine).and_then(|record| record.quickest);
         own.zip(best).is_some_and(|(own, best)| own < best + margin)
+    }
+
+    /// Whether a machine's answers may be late only because steps that usually take so long fill its link. Such a queue is much shorter
+    /// than a step, and drains in each. Behind a link that holds the steps up, it lasts longer.
+    pub fn is_behind_own_traffic(
+        &self,
+        machine: MachineId,
+        lag: Duration,
+        step: Duration,
+        now: Duration,
+    ) -> bool {
+        let has_drained = |record: &Record| (now - record.prompt_at) / STEPS_TO_DRAIN < step;
+        lag <= step / 2
+            && self.machines.get(&machine).is_some_and(has_drained)
+            && self.has_been_within(machine, lag / 2)
     }
 
     /// Notes that a long message is going to the machine or coming from it.

@@ -26,6 +26,8 @@ const IDLE_MACHINES_LISTED: usize = 24;
 pub struct Work {
     /// How long each of its steps takes, as far as that is known.
     pub step: Duration,
+    /// The same when no machine is slow, unless the plan has been retired.
+    pub usual_step: Option<Duration>,
     /// When one became overdue, if one has.
     pub overdue_since: Option<Duration>,
 }
@@ -77,7 +79,8 @@ impl Context {
     ) {
         let mut works = BTreeMap::new();
         for (machine, work) in at_work {
-            let Work { step, overdue_since } = works.entry(machine).or_insert(work);
+            let Work { step, usual_step, overdue_since } = works.entry(machine).or_insert(work);
+            *usual_step = work.usual_step.into_iter().chain(*usual_step).min();
             (*step, *overdue_since) = (work.step.min(*step), work.overdue_since.max(*overdue_since));
         }
         self.health.slack = self.slack();
@@ -87,7 +90,7 @@ impl Context {
         self.health.silent.append(&mut self.health.unheard);
         self.suspect_silent_machines(&is_held_up_by);
         self.suspect_silent_tasks(&is_held_up_by);
-        self.review_stragglers(|machine| works.get(&machine).map(|work| work.step));
+        self.review_stragglers(&works);
     }
 
     /// Since when one of the machines and tasks that `is_needed` has been silent, if one is, and what to tell a client of it.
@@ -303,8 +306,8 @@ impl Context {
         }
     }
 
-    /// `step` gives the time of the shortest step that is waiting for a machine.
-    fn review_stragglers(&mut self, step: impl Fn(MachineId) -> Option<Duration>) {
+    fn review_stragglers(&mut self, works: &BTreeMap<MachineId, Work>) {
+        let step = |machine| works.get(&machine).map(|work| work.step);
         let (health, connected, now) = (&mut self.health, &self.members.by_connection, self.now);
         health.outages.forget_old(now);
         let flapping = |&machine: &MachineId| (machine, LAG_OF_AN_OUTAGE * health.outages.count(machine));
@@ -325,7 +328,11 @@ impl Context {
         findings.append(&mut health.traced);
         let stalled = findings.iter().map(|finding| finding.machine).collect();
         // In an overloaded cluster every machine is late now and then, and a few often are by chance.
-        findings.extend(outliers(Symptom::LateAnswers, ping_lags, longest_trip / 2));
+        let late = outliers(Symptom::LateAnswers, ping_lags, longest_trip / 2);
+        findings.extend(late.into_iter().filter(|&Finding { machine, lag, .. }| {
+            let step = works.get(&machine).and_then(|work| work.usual_step);
+            !step.is_some_and(|step| health.pings.is_behind_own_traffic(machine, lag, step, now))
+        }));
         // Outages and traces are counted, and are found only once they have lasted.
         let is_timed = |it: &Finding| matches!(it.symptom, Symptom::LateAnswers | Symptom::StalledTasks);
         health

@@ -57,15 +57,16 @@ impl Steps {
                 && plans.installed().all(|it| it.route.plan != attempt.route.plan)
         };
         let retired = self.order.attempts().filter(is_retired).flat_map(move |attempt| {
-            let work = Work { step: now - attempt.launched, overdue_since: None };
+            let work = Work { step: now - attempt.launched, usual_step: None, overdue_since: None };
             attempt.route.machines().map(move |machine| (machine, work))
         });
         let installed = waiting.flat_map(move |(plan, since)| {
             let usual = Duration::from_secs_f64(OVERDUE_FACTOR * plan.step_seconds.unwrap_or(0.0));
             let overdue_since = Some(since + usual + LEAST_OVERDUE).filter(|&overdue| overdue <= now);
-            let seconds = plan.step_seconds.unwrap_or(plan.expected_seconds);
-            let work =
-                Work { step: Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX), overdue_since };
+            let [step, usual_step] =
+                [plan.step_seconds.unwrap_or(plan.expected_seconds), plan.expected_seconds]
+                    .map(|seconds| Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX));
+            let work = Work { step, usual_step: Some(usual_step), overdue_since };
             plan.route.machines().map(move |machine| (machine, work))
         });
         installed.chain(retired)

@@ -38,10 +38,16 @@ impl Job {
     }
 
     pub fn step_with_stalls(&mut self, step_ms: u64, late: &[usize], stall_ms: u64) {
+        self.step_with_late_part(step_ms, step_ms, late, stall_ms);
+    }
+
+    /// The machines are late only for the first `late_ms` of the step.
+    fn step_with_late_part(&mut self, step_ms: u64, late_ms: u64, late: &[usize], stall_ms: u64) {
         let world = &mut self.world;
         self.steps += 1;
         let call = world.submit(&mut self.client, &self.steps.to_string());
         for passed_ms in (0..step_ms).step_by(stall_ms as usize) {
+            let late = if passed_ms < late_ms { late } else { &[] };
             late.iter().for_each(|&machine| world.agents[machine].stalled = Some(Vec::new()));
             world.pass(millis(stall_ms.min(step_ms - passed_ms)));
             late.iter().for_each(|&machine| world.wake(machine));
@@ -110,6 +116,17 @@ fn a_machine_that_hardly_runs_is_found_within_two_seconds() {
     job.run_calmly(20, 150);
     job.step_with_stalls(1600, &[PARAMETER], 400);
     assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-0"]);
+}
+
+#[test]
+fn a_machine_whose_link_is_full_for_part_of_each_step_is_slow_only_if_that_holds_the_steps_up() {
+    for (step_ms, late_ms, is_slow) in [(2450, 2100, false), (2450, 2450, true), (8050, 7700, true)] {
+        let mut job = Job::new(2, 2);
+        job.run_calmly(32, 2450);
+        (0..8).for_each(|_| job.step_with_late_part(step_ms, late_ms, &[PARAMETER], 350));
+        let avoided = avoided(&mut job.world, &mut job.client);
+        assert_eq!(!avoided.is_empty(), is_slow, "late for {late_ms} ms of {step_ms}");
+    }
 }
 
 #[test]
