@@ -17,6 +17,8 @@ The hard part is order. An abort comes straight from the leader, and launches co
 A worker must ignore late launches and transfers of aborted attempts. A set of them would grow for as long as an endless step held the watermark down. So an abort also lists the attempts that go on, and only the latest is kept.
 A holder that is lost before it has answered ends the epoch, and no new copy is sealed from it. An agent of protocol 11 would skip the command, so each says in its join whether it can abort.
 
+**What it broke.** In `relapses` 773002982 a step waited 44.5 s. The failure of the step ahead no longer restarted it, so its attempt seemed long, and a fault that undid it was no stall. An attempt now counts from that failure.
+
 **What went.** Setting aside, with its four constants, its session of nobody and seven tests of when it had to end. The test of failing readers now covers writers and loops too, and requires each attempt to be aborted at once.
 
 **What is left.** A drop and a shortage of memory still end the epoch. A step that has read an aborted write must start again, whatever is built.

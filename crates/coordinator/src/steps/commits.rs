@@ -151,6 +151,7 @@ impl Steps {
         }
         self.keys.charge(error.message.len() + error.operation.len() + error.origin.0.len());
         log_in!(info, cx.state(self.id), %error, "a step failed");
+        self.sessions.entry(pending.session).and_modify(|session| session.failed_at = cx.now);
         self.stop_counting(&pending);
         cx.edit(
             self.id,

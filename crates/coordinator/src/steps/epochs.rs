@@ -65,15 +65,17 @@ impl Steps {
         self.is_epoch_broken
     }
 
-    /// The first running step of each session: its caller, when it was launched, where, and how often it had been restarted.
+    /// The first running step of each session: its caller, when its attempt began, where, and how often it had been restarted.
+    /// The time before an earlier step of the session failed was that one's work.
     pub fn first_attempts_of_sessions(&self) -> impl Iterator<Item = (Caller, Duration, &Arc<Route>, u32)> {
         let mut sessions = BTreeSet::new();
         self.order.slots.iter().filter_map(move |Slot { pending, attempt }| {
             let (step, attempt) = pending.step().zip(attempt.as_ref())?;
             let restarts = step.restart_costs.restarts();
+            let failed_at = self.sessions.get(&pending.session).map_or(Duration::ZERO, |it| it.failed_at);
             sessions.insert(pending.session).then_some((
                 pending.caller,
-                attempt.launched,
+                attempt.launched.max(failed_at),
                 &attempt.route,
                 restarts,
             ))

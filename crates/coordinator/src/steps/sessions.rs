@@ -1,6 +1,7 @@
 //! Open sessions, and the requests that wait in them for a place in the order.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use stepwise_graph::{Step, Variable};
 use stepwise_ledger::change::{Edit, SessionEdit};
@@ -28,6 +29,8 @@ pub struct Session {
     pub queue: VecDeque<PendingRequest>,
     /// Whether replies are piling up on its connection.
     pub is_behind: bool,
+    /// When one of its steps last failed by its own fault.
+    pub failed_at: Duration,
     /// Whether anything has been queued on this connection.
     has_queued: bool,
     /// The keys that a newer session of its run has cancelled, and that it has not asked for since.
@@ -71,9 +74,18 @@ impl Steps {
         let acknowledged = open.generation.unwrap_or(runs).min(metadata.last_loss());
         cx.edit(self.id, Edit::Session(open.session, SessionEdit::Opened { attempt: open.attempt }));
         let (connection, run) = (caller.connection, open.run.clone());
-        let (queue, is_behind, has_queued, withdrawn) = Default::default();
-        let session =
-            Session { connection, user, run, acknowledged, queue, is_behind, has_queued, withdrawn };
+        let (queue, is_behind, failed_at, has_queued, withdrawn) = Default::default();
+        let session = Session {
+            connection,
+            user,
+            run,
+            acknowledged,
+            queue,
+            is_behind,
+            failed_at,
+            has_queued,
+            withdrawn,
+        };
         self.sessions.insert(open.session, session);
         let masters = cx.leadership.masters.clone();
         let identity = self.identity(cx);

@@ -1,11 +1,15 @@
 //! A step that faults keep restarting fails in time, and so do the calls behind it.
 
+use stepwise_graph::NodeId;
 use stepwise_protocol::client::{Error, Progress, Reply, Request};
+use stepwise_protocol::control::Report;
 use stepwise_protocol::deadline::{CallKind, Deadline, Waiter};
+use stepwise_protocol::step::Failure;
 use stepwise_protocol::timing::{CLIENT_MOST_STALLED, CLIENT_PATIENCE};
 
 use super::started;
-use crate::tests::world::{PARAMETER, seconds};
+use crate::tests::sharing::{client_of, reading_v};
+use crate::tests::world::{PARAMETER, World, seconds};
 
 /// Whether a step that a fault undoes after each such lull fails within thirty seconds of its first attempt.
 fn fails_in_time_between_faults(lull: u64) -> bool {
@@ -89,4 +93,18 @@ fn no_kind_of_call_outlasts_the_bound_behind_a_step_that_faults_have_failed() {
             );
         }
     }
+}
+
+#[test]
+fn an_attempt_is_not_long_for_having_waited_behind_a_step_that_failed() {
+    let mut world = World::new();
+    let mut client = client_of(&mut world, "w", None, reading_v());
+    world.take_launches();
+    let [_, call] = ["bad", "next"].map(|key| world.submit(&mut client, key));
+    let bad = world.take_launches().remove(0);
+    world.pass(seconds(10));
+    world.report(PARAMETER, Report::Failed(bad.key, Failure::new(NodeId(0), "a bad batch")));
+    world.pass(seconds(4));
+    world.disconnect(PARAMETER);
+    assert!(world.stalled_for(&mut client, call) >= seconds(4));
 }
