@@ -337,7 +337,7 @@ impl Context {
         let is_timed = |it: &Finding| matches!(it.symptom, Symptom::LateAnswers | Symptom::StalledTasks);
         health
             .probation
-            .review(findings.iter().filter(|it| is_timed(it)).map(|it| (it.machine, it.lag)), &step);
+            .review(findings.iter().filter(|it| is_timed(it)).map(|it| (it.machine, it.lag)), step);
         findings.retain(|it| {
             !is_timed(it)
                 || health.straggler(it.machine).is_some()
