@@ -140,7 +140,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The tests that changed for 0.3](tests-that-changed-for-0.3.md)
 - [Replaying a run on 1.2 TB in one process](replaying-terabytes.md)
 - [Files and columns from night to night](files-from-night-to-night.md)
-- [Chaos](chaos.md), [one harness for every judge](one-harness.md), and then [one judge](one-judge.md)
+- [Chaos](chaos.md), [one harness for every judge](one-harness.md), and then [one judge](one-judge.md) with [one checker](one-checker.md)
 - [Rehearsing upgrades, the image and the units](rehearsing-a-release.md)
 - [A failure that did not come back](a-failure-unseen.md)
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)

@@ -27,6 +27,7 @@ With the harness it had 12,056 lines, and has about 12,000 before the new worklo
 
 ## Where each rule went
 
+The common rules have since moved again, to [one checker](one-checker.md).
 "Own" is the workload's `checker.py`, under the same name. `bounded` is now everywhere `Rules.bounded`, and "site" is `checks/site.py`, which judges every run. The tests are in `tests/judges`, and `test_site_rules.py` trips each rule of the site.
 
 | Judge | Old rule | New place | Doctored in |

@@ -39,4 +39,8 @@ These did not:
 **More seeds of `backups`.** After the changes to saves, all of seeds 0 to 239 still kept the promises, but none fell back to a backup, which their test requires. At first three later seeds that did were added.
 The cause was chance. A shard must be lost between a backup's return and the repair, and only one of the four lists of faults crashes anything. Each of the next 27 blocks of 240 seeds fell back 3 to 16 times, and 8.5 on average.
 The first block's scenarios are poorer: with the same scenarios and six other draws of the network's and the store's delays, it fell back 2, 9, 5, 2, 5 and 2 times. So about one change of timing in fifty leaves it with none.
-The added seeds kept the test as strict, but would have stopped meeting their case. It now runs seeds 0 to 719, with its floors tripled. The rate at `1ba85748` was not measured. Nobody else has checked this change.
+The added seeds kept the test as strict, but would have stopped meeting their case. It now runs seeds 0 to 719, with its floors tripled. The rate at `1ba85748` was not measured.
+
+**A second reading of that change,** by a model that did not write it. **It was stricter about the promises and weaker about coverage, which is now mended.** Seeds 0 to 719 include all that ran before, and the change touched neither the family nor the checks.
+The floors on faults and rollbacks ask the same of each seed. But not all floors were tripled: each of the three probes still had to be reached once, now in 720 seeds, and one of them was the very assertion that had failed.
+So falling back to a backup could have become three times as rare unseen. Each must now be reached three times, and is. Seeds 0 to 239 alone need no longer fall back, which no promise asks.

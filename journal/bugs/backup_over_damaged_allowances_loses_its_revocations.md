@@ -11,4 +11,4 @@ was owed. A read-back that failed was passed over.
 top. The log records that the store lacks its allowances. A file that is too large, or that fails three reads on a store that can be listed, counts as
 damaged.
 
-**Test.** In the coordinator's `tests/access.rs`: `a_backups_allowances_take_the_place_of_a_damaged_file`, and the two after it.
+**Test.** In the coordinator's `tests/access`: `a_backups_allowances_take_the_place_of_a_damaged_file`, and the two after it.

@@ -8,6 +8,6 @@
 user is refused, and the status says why. Nothing supersedes the file meanwhile, since a later loss of the log would then hide the damage. That ends
 once an operator has put a sound copy there, or deleted it.
 
-**Test.** In the coordinator's `tests/access.rs`: `damaged_allowances_are_written_again_while_the_log_has_them`, and the test after it.
+**Test.** In the coordinator's `tests/access`: `damaged_allowances_are_written_again_while_the_log_has_them`, and the test after it.
 
 **Cost.** One small read of the store every 5 s, once any allowance has been set. Users are kept out while the only copy is damaged.

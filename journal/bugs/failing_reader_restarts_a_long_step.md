@@ -20,6 +20,6 @@ A second reader found five faults in that, which are mended.
 | A removed user's cancelled step ran on | Removing a user ends the epoch if any such attempt may be running |
 | A client that chose the slots' session id ended the epoch with every launch | That id is refused |
 
-**Test.** In the coordinator's `tests/starvation.rs`, `readers_that_come_to_nothing_neither_restart_a_long_step_nor_wait_for_it` and those after it, and `a_step_that_a_user_has_cancelled_does_not_go_on_running_once_her_access_has_ended` in `tests/access.rs`. The step above now takes 3.9 and 4.0 s, as it does alone.
+**Test.** In the coordinator's `tests/starvation.rs`, `readers_that_come_to_nothing_neither_restart_a_long_step_nor_wait_for_it` and those after it, and `a_step_that_a_user_has_cancelled_does_not_go_on_running_once_her_access_has_ended` in `tests/access`. The step above now takes 3.9 and 4.0 s, as it does alone.
 
 **Cost.** Beside a long step, a cancelled reader runs for up to a second more, and workers keep what up to 64 such attempts hold, with their versions. A failed writer's session waits for a twice restarted step more often.

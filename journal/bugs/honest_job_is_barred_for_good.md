@@ -10,7 +10,7 @@ A user whose work had taken the first second of a turn was also blamed for the r
 Otherwise it ends 10 s into the leader's term, or twice that for each further strike. It gives `Unavailable`, which clients and `sw.fit` outwait. It only keeps new sessions out, and withdraws no save.
 The note names only the user whom the thread is working for just then.
 
-**Test.** `a_bar_for_which_no_master_is_stuck_ends_by_itself_and_doubles_with_each_strike`, in the coordinator's `tests/access.rs`; the ends of the two tests of bars in `crates/master/src/tests.rs`; and
+**Test.** `a_bar_for_which_no_master_is_stuck_ends_by_itself_and_doubles_with_each_strike`, in the coordinator's `tests/access`; the ends of the two tests of bars in `crates/master/src/tests.rs`; and
 `a_user_whose_long_work_has_ended_is_not_blamed_for_the_rest_of_the_turn`, in `crates/master/src/strikes.rs`.
 
 **Cost.** A client that keeps sending a request on which the leader panics now costs a change of leader at doubling intervals, and about ten in two hours, until it is revoked. Until strikes are forgotten, each election bars their user again for as long.

@@ -6,6 +6,6 @@
 
 **Fix.** A move that has nowhere to go waits until the machines have joined the new leader, or have had time to. It is given up meanwhile if its user is removed.
 
-**Test.** `a_move_waits_for_a_machine_that_has_yet_to_find_a_new_leader_unless_its_user_is_removed`, in the coordinator's `tests/access.rs`.
+**Test.** `a_move_waits_for_a_machine_that_has_yet_to_find_a_new_leader_unless_its_user_is_removed`, in the coordinator's `tests/access`.
 
 **Cost.** Just after an election, a move that truly has nowhere to go is refused a few seconds later.

@@ -11,6 +11,6 @@ puts that *strike* in the log before it lets anyone in. One strike may be chance
 A leader that is killed or paused outside such a turn blames nobody. One that aborts [does](request_that_kills_a_master_at_once_is_not_traced.md).
 
 **Test.** `a_request_on_which_two_leaders_have_stuck_is_refused_by_the_last` and the tests after it, in `crates/master/src/tests.rs`, which take the place of a test of the client. The tests of strikes in the
-coordinator's `tests/access.rs` cover users and pardons.
+coordinator's `tests/access` cover users and pardons.
 
 **Cost.** The log has two new changes, and keepalives carry a note. A bug that panics twice in an hour in one user's work now pauses that user's jobs, where it cost two changes of leader.

@@ -9,7 +9,7 @@ name was reserved for someone.
 operator's `Open` makes a new workspace for the user whom `owner=` names, or for whom the name is reserved. A user who names an owner is refused an
 operator's workspace, for a warm start too.
 
-**Test.** In the coordinator's `tests/access.rs`: `an_operators_workspace_is_open_only_to_those_it_is_shared_with`, which also recovers it from the
+**Test.** In the coordinator's `tests/access`: `an_operators_workspace_is_open_only_to_those_it_is_shared_with`, which also recovers it from the
 store, and the test after it.
 
 **Cost.** Users who relied on the hole are kept out until an operator shares the workspace with them.

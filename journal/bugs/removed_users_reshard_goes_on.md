@@ -8,4 +8,4 @@ next step failed with `GraphError`, since its variable had another count of shar
 **Fix.** A reshard names its user, and is given up if she has been removed or revoked, whether or not she is still connected. So is
 [the rest of her work](removed_users_work_is_finished.md).
 
-**Test.** `no_reshard_is_finished_for_a_user_whose_access_has_ended`, in the coordinator's `tests/access.rs`.
+**Test.** `no_reshard_is_finished_for_a_user_whose_access_has_ended`, in the coordinator's `tests/access`.

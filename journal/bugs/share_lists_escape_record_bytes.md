@@ -6,4 +6,4 @@
 
 **Fix.** The list counts, and `share` checks the limit when it grows. A name of over 64 bytes, which no user can have, is refused.
 
-**Test.** In the coordinator's `tests/access.rs`: `a_list_of_users_counts_against_its_owners_records`.
+**Test.** In the coordinator's `tests/access`: `a_list_of_users_counts_against_its_owners_records`.

@@ -8,4 +8,4 @@ span, so every step that drew seemed to use that call.
 
 **Fix.** A call that has declared the counter is translated again, and only the second translation is its span.
 
-**Test.** `test_a_step_gets_nothing_of_a_call_that_it_does_not_use`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_a_step_gets_nothing_of_a_call_that_it_does_not_use`, in `tests/with_torch/test_buffers_and_weights.py`.

@@ -9,4 +9,4 @@ accumulation was dropped too.
 refused like the others.
 
 **Test.** `test_an_alias_of_a_functions_apply_is_refused_where_it_has_a_gradient` and `test_a_hook_after_accumulation_is_refused`,
-in `tests/with_torch/test_idioms.py`.
+in `tests/with_torch/test_stopped_gradients.py`.

@@ -8,4 +8,4 @@
 unties a buffer, is refused. A cache that is not persistent and does not depend on the data is still computed in each step.
 
 **Test.** `test_a_buffer_may_be_assigned`, `test_an_output_may_be_the_old_value_of_an_assigned_buffer` and
-`test_an_assignment_that_no_variable_can_follow_is_refused`, in `tests/with_torch/test_idioms.py`.
+`test_an_assignment_that_no_variable_can_follow_is_refused`, in `tests/with_torch/test_buffers_and_weights.py`.

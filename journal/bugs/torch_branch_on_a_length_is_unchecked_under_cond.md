@@ -8,4 +8,4 @@ were not made.
 **Fix.** Each check now holds if the condition is false, so it is always made. In a branch or a loop, the outputs pass through the
 checks.
 
-**Test.** `test_a_branch_on_a_length_is_checked_under_a_condition`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_a_branch_on_a_length_is_checked_under_a_condition`, in `tests/with_torch/test_varying_lengths.py`.

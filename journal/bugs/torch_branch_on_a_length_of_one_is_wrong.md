@@ -8,6 +8,6 @@
 if one would come out otherwise than at 2. Tracing again at 0 and 1 was rejected: PyTorch's own shortcuts make those programs
 differ for nearly every module.
 
-**Test.** `test_a_length_of_0_or_1_fails_the_step_just_if_it_takes_another_branch`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_a_length_of_0_or_1_fails_the_step_just_if_it_takes_another_branch`, in `tests/with_torch/test_varying_lengths.py`.
 
 **Cost.** Such a step fails even if the two branches happen to give the same answer.

@@ -7,7 +7,7 @@ parameter and then froze it had that parameter trained, which PyTorch does not d
 
 **Fix.** Both are noted as the module is traced. The late freeze is refused. So is the caught error, unless the comparison with PyTorch can judge it.
 
-**Test.** `test_a_parameter_that_is_frozen_after_its_use_is_refused`, in `tests/with_torch/test_idioms.py`, and
+**Test.** `test_a_parameter_that_is_frozen_after_its_use_is_refused`, in `tests/with_torch/test_buffers_and_weights.py`, and
 `test_a_caught_error_is_left_to_the_comparison_if_there_are_values`, in `tests/with_torch/test_questions.py`.
 
 **Cost.** At first a module that read values in a `try` only to log them was refused too. [That is mended](torch_logging_of_values_is_refused.md).

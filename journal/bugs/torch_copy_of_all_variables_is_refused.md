@@ -7,4 +7,4 @@ that is not persistent, such as BERT's positions. So was `session.write` of the 
 
 **Fix.** An assignment is checked when its step runs, and fails only if it would change the buffer by more than rounding. A write is compared at once.
 
-**Test.** `test_all_variables_may_be_copied_from_a_twin_unless_that_changes_such_a_constant`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_all_variables_may_be_copied_from_a_twin_unless_that_changes_such_a_constant`, in `tests/with_torch/test_buffers_and_weights.py`.

@@ -7,4 +7,4 @@ left changed.
 
 **Fix.** `in_mode` refuses a write to a weight before it is made, and puts back all attributes afterwards.
 
-**Test.** `test_a_mode_that_would_change_a_weight_is_refused_and_changes_nothing`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_a_mode_that_would_change_a_weight_is_refused_and_changes_nothing`, in `tests/with_torch/test_buffers_and_weights.py`.

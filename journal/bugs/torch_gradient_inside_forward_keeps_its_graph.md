@@ -8,4 +8,4 @@
 **Fix.** The results of `torch.autograd.grad` are detached unless it creates a graph, and `backward` is refused.
 
 **Test.** Two new cases of `test_gradients_stop_where_they_do_in_pytorch`, and `test_a_backward_pass_inside_the_forward_pass_is_refused`, in
-`tests/with_torch/test_idioms.py`.
+`tests/with_torch/test_stopped_gradients.py`.

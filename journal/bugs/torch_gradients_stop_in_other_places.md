@@ -12,4 +12,4 @@ over the graph enters blocks and follows aliases, and refuses a hidden write to 
 comparison at load](torch_translation_is_not_compared.md) lies under that.
 
 **Test.** `test_gradients_stop_where_they_do_in_pytorch` and `test_a_write_behind_autograds_back_is_refused`, in
-`tests/with_torch/test_idioms.py`.
+`tests/with_torch/test_stopped_gradients.py`.

@@ -9,6 +9,6 @@ noted it.
 **Fix.** A `max` or `min` is noted only if the exporter has settled on one operand. A `squeeze` that names a varying axis is noted as a test for a
 length of 1.
 
-**Test.** Four new cases of `test_a_length_of_0_or_1_fails_the_step_just_if_it_takes_another_branch`, in `tests/with_torch/test_idioms.py`.
+**Test.** Four new cases of `test_a_length_of_0_or_1_fails_the_step_just_if_it_takes_another_branch`, in `tests/with_torch/test_varying_lengths.py`.
 
 **Cost.** A step fails if an axis that the module squeezes by number varies, and is 1. Declare it as 1.

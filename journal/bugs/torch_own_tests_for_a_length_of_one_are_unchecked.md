@@ -10,7 +10,7 @@ the exporter said, or aligns corners, or makes a copy that is then written to an
 programs then run on made-up weights and inputs, and unless they are seen to agree, a step of that length fails. So the many modules that end with a
 bare `squeeze()` still take a last batch of one row.
 
-**Test.** `test_a_short_length_that_pytorch_itself_treats_apart_fails_the_step_just_if_it_matters`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_a_short_length_that_pytorch_itself_treats_apart_fails_the_step_just_if_it_matters`, in `tests/with_torch/test_varying_lengths.py`.
 
 **Cost.** Such a module is traced once or twice more. If the programs cannot be run, because the module refuses every made-up input or uses over 134 million
 weights whole, a step of that length fails although it might have been right.

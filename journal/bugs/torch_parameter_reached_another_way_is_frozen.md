@@ -9,4 +9,4 @@ parameters that shared memory came apart.
 another tensor, is refused.
 
 **Test.** `test_a_weight_may_be_reached_through_a_list_a_dict_or_a_closure` and
-`test_weights_that_share_memory_are_refused_unless_they_are_apart_in_it`, in `tests/with_torch/test_idioms.py`.
+`test_weights_that_share_memory_are_refused_unless_they_are_apart_in_it`, in `tests/with_torch/test_buffers_and_weights.py`.

@@ -7,4 +7,4 @@
 **Fix.** While tracing, it simply calls its function. PyTorch's other `Function`s are refused like a user's, apart from those of
 registered operations.
 
-**Test.** `test_a_reentrant_checkpoint_trains`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_a_reentrant_checkpoint_trains`, in `tests/with_torch/test_stopped_gradients.py`.

@@ -18,7 +18,7 @@ A length is neither, and those inputs make the sum zero, so both quotients are z
 **Fix.** That is `_verify/gates.py`. The axes of `flip` are now compared too, and a buffer of zeroes gets made-up values. A step on one row now fails, and says to name the axis.
 This is still evidence and not proof.
 
-**Test.** `test_zeroes_do_not_hide_what_one_row_changes` in `tests/with_torch/test_idioms.py`. All eleven cases fail without the fix.
+**Test.** `test_zeroes_do_not_hide_what_one_row_changes` in `tests/with_torch/test_varying_lengths.py`. All eleven cases fail without the fix.
 
 ## A second reader's attempt to break it
 

@@ -6,4 +6,4 @@
 
 **Fix.** A call in training mode among several replicas is refused, with what to use instead.
 
-**Test.** `test_sync_batch_norm_is_refused_only_where_replicas_would_need_it`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_sync_batch_norm_is_refused_only_where_replicas_would_need_it`, in `tests/with_torch/test_buffers_and_weights.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** `train()` means what it does in PyTorch. `train(None)` goes back to the module's own modes.
 
-**Test.** `test_train_reaches_every_part_and_none_gives_the_modules_own_modes_back`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_train_reaches_every_part_and_none_gives_the_modules_own_modes_back`, in `tests/with_torch/test_buffers_and_weights.py`.
 
 **Cost.** A job that relied on `train()` to keep a part frozen must call `train(None)`.

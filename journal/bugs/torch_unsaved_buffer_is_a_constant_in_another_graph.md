@@ -11,6 +11,6 @@ of such a constant's variable, which had no effect either, is refused, unless it
 longer follow the code, and a warm start would fail from a checkpoint that lacks it.
 
 **Test.** `test_another_graph_never_reads_the_first_value_of_a_buffer_that_only_other_arguments_change` and
-`test_a_write_to_a_buffer_that_is_taken_for_a_constant_is_refused`, in `tests/with_torch/test_idioms.py`.
+`test_a_write_to_a_buffer_that_is_taken_for_a_constant_is_refused`, in `tests/with_torch/test_buffers_and_weights.py`.
 
 **Cost.** One more scalar variable, which each step reads once, for each such buffer that is used.

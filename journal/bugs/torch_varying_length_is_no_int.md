@@ -7,4 +7,4 @@ said so.
 
 **Fix.** While a module is traced, `isinstance` in its source files takes such a length for an `int`, unless the file itself mentions `SymInt`.
 
-**Test.** `test_a_length_that_varies_is_an_int`, in `tests/with_torch/test_idioms.py`.
+**Test.** `test_a_length_that_varies_is_an_int`, in `tests/with_torch/test_varying_lengths.py`.

@@ -11,4 +11,4 @@ Folding no buffer was rejected, because a warm start from a file of weights woul
 
 **Test.** `test_a_weight_outside_the_state_dict_is_a_variable`,
 `test_a_module_that_is_loaded_to_evaluate_reads_the_buffer_that_training_changes` and
-`test_a_state_dict_that_would_lack_what_was_trained_is_refused`, in `tests/with_torch/test_idioms.py`.
+`test_a_state_dict_that_would_lack_what_was_trained_is_refused`, in `tests/with_torch/test_buffers_and_weights.py`.

@@ -9,4 +9,4 @@ values was refused by the comparison, and one with a meta table trained wrongly.
 is then used. A write to the base gives such aliases no gradient.
 
 **Test.** Three new cases of `test_gradients_stop_where_they_do_in_pytorch`, and the test of a detached alias that is used, in
-`tests/with_torch/test_idioms.py`.
+`tests/with_torch/test_stopped_gradients.py`.

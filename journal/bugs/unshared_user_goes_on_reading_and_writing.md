@@ -9,7 +9,7 @@ read and overwrote the owner's variables.
 up any trace under way. So an open session always has access, and the checks on each call are gone. A connection with unanswered calls is hung up on.
 An idle one stays, and is told `Denied`.
 
-**Test.** In the coordinator's `tests/access.rs`: `no_step_of_a_user_runs_or_is_answered_once_her_access_has_ended`, and the two after it.
+**Test.** In the coordinator's `tests/access`: `no_step_of_a_user_runs_or_is_answered_once_her_access_has_ended`, and the two after it.
 
 **Cost.** Removing a user who has steps running restarts the workspace's other running steps. Her calls under way end with `OutcomeUnknown` or
 `Denied`.

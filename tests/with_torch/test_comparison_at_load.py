@@ -6,7 +6,9 @@ import warnings
 import numpy as np
 import pytest
 import torch
-from test_idioms import STOPS, Around, assert_trains_as_in_pytorch, running_mean, with_cache
+from idioms import Around, assert_trains_as_in_pytorch
+from test_buffers_and_weights import running_mean, with_cache
+from test_stopped_gradients import STOPS
 from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint

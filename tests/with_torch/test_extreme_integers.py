@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 import torch
-from test_idioms import Function, run
+from idioms import Function, run
 
 import stepwise as sw
 

@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 import torch
-from test_idioms import Function
+from idioms import Function
 from torch.nn import functional as F
 
 import stepwise as sw

@@ -21,7 +21,7 @@ import pyarrow.parquet
 import pytest
 import rich.console
 import torch
-from test_idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch
+from idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch
 
 import stepwise as sw
 

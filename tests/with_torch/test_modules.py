@@ -15,9 +15,9 @@ import numpy as np
 import pytest
 import torch
 import torchrec
+from idioms import Function
 from modules import MODULES, trained_in_pytorch
 from safetensors.torch import load_file
-from test_idioms import Function
 from torch import nn
 from torch.distributed.fsdp._init_utils import _materialize_meta_module
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import torch
 import transformers
-from test_idioms import Around, Function, run
+from idioms import Around, Function, run
 from torch.nn import functional as F
 
 import stepwise as sw

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 import torch
-from test_idioms import Around, assert_trains_as_in_pytorch, run
+from idioms import Around, assert_trains_as_in_pytorch, run
 from test_questions import guarded, in_a_try, unless_compiled
 from torch import nn
 from torch.nn import functional as F

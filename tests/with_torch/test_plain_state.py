@@ -18,7 +18,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import torch
-from test_idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch, run
+from idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch, run
 from torch import nn
 
 import stepwise as sw

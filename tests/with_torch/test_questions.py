@@ -13,7 +13,7 @@ import threading
 import numpy as np
 import pytest
 import torch
-from test_idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch, run
+from idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch, run
 from test_plain_state import keeping
 from torch.compiler import is_exporting
 from transformers.utils import is_torchdynamo_compiling

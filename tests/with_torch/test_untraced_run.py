@@ -7,7 +7,7 @@ import os
 import numpy as np
 import pytest
 import torch
-from test_idioms import EXAMPLE, Around, Function, assert_refused, assert_trains_as_in_pytorch, run
+from idioms import EXAMPLE, Around, Function, assert_refused, assert_trains_as_in_pytorch, run
 from torch import nn
 from torch._subclasses.fake_tensor import FakeTensor, is_fake
 from torch.nn import functional as F
