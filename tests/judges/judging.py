@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 from judge.checks.fault_log import FaultLog
-from judge.checks.rules import Rules
+from judge.checks.model import Model
 from judge.record import Record, load
 from judge.runner import check, options_for
 from judge.workloads import WORKLOADS
@@ -32,10 +32,10 @@ def broken(it: Record) -> dict[str, list[str]]:
     return check(it)[0]
 
 
-def rules_of(it: Record) -> Rules:
-    """Those of its only workload, which have yet to be run."""
+def model_of(it: Record) -> Model:
+    """That of its only workload, which has yet to be checked."""
     ((name, calls),) = it.calls.items()
-    return WORKLOADS[name].rules(it.options, calls, FaultLog(it.options, it.site))
+    return WORKLOADS[name].model(it.options, calls, FaultLog(it.options, it.site))
 
 
 def pass_a_ceiling(it: Record) -> None:

@@ -155,7 +155,7 @@ def a_lost_steps_number_is_used_again(it: Records) -> None:
     it.steps("peek")[-1][1]["step"] = it.loss["steps"][0]
 
 
-@caught_as("not applied")
+@caught_as("not_applied")
 def a_refused_step_is_applied(it: Records) -> None:
     outcome = it.steps("move")[3][1]
     del outcome["step"], outcome["digest"]

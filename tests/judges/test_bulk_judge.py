@@ -24,8 +24,8 @@ def answer_late(record, call):
 
 DOCTORINGS = [
     ("bounded", lambda it: first(it, "step").update(start=first(it, "step")["end"] - 31)),
-    ("errors_have_causes", lambda it: first(it, "read").update(outcome="Unavailable")),
-    ("losses_have_causes", lambda it: first(it, "read").update(outcome="StepsLost")),
+    ("causes", lambda it: first(it, "read").update(outcome="Unavailable")),
+    ("causes", lambda it: first(it, "read").update(outcome="StepsLost")),
     ("loops_outlast_faults", lambda it: last(it, "fit").update(outcome="Unavailable")),
     ("loops_are_serial", lambda it: last(it, "twin")["states"][0].update(half=0)),
     ("work_resumes", lambda it: last(it, "fault").update(resumed=False)),

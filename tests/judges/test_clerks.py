@@ -8,8 +8,10 @@ from judge.record import load
 from judge.runner import options_for
 from judge.site import Site
 from judge.workloads.clerks import Clerks
-from judge.workloads.clerks.checker import RULES, did
 from judge.workloads.clerks.clerks import Saver
+from judge.workloads.clerks.meaning import RULES, did
+
+COMMON = ("bounded", "errors", "causes", "atomic", "saved")
 
 
 @pytest.fixture(scope="module")
@@ -45,9 +47,9 @@ def spoil(rule: str, calls: list[dict]) -> None:
             last("restore")["end"] += 31
         case "errors":
             last("step")["outcome"] = "StepFailed"
-        case "serial":
+        case "atomic":
             last("audit").update(is_still=True, keys=last("audit")["keys"][::-1])
-        case "steps_stand":
+        case "saved":
             last("audit")["keys"].pop(0)
         case "restores_stand":
             last("audit")["keys"] += first_keys("restorer")
@@ -68,7 +70,7 @@ def spoil(rule: str, calls: list[dict]) -> None:
             calls[:] = [call for call in calls if call["op"] != "knock"]
 
 
-@pytest.mark.parametrize("rule", [*(rule.__name__ for rule in RULES), "bounded", "causes", "complete"])
+@pytest.mark.parametrize("rule", [*(rule.__name__ for rule in RULES), *COMMON, "complete"])
 def test_a_doctored_record_is_caught(recorded, rule):
     doctored = copied(recorded)
     spoil(rule, doctored.calls["clerks"])

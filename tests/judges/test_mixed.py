@@ -6,7 +6,7 @@ from judging import broken, copied, pass_a_ceiling, record
 
 from judge.record import Record
 from judge.runner import check
-from judge.workloads.mixed.checker import Checker
+from judge.workloads.mixed.meaning import Meaning
 
 
 def spoil(rule: str, it: Record) -> None:
@@ -27,17 +27,17 @@ def spoil(rule: str, it: Record) -> None:
             next(call for call in calls if call.get("intrudes"))["outcome"] = "ok"
         case "progress":
             calls.remove(succeeded("losses")[-1])
-        case "losses":
+        case "no_silent_loss":
             history.remove([steps[-1]["step"], steps[-1]["key"]])
             for loss in succeeded("losses")[-1]["all"]:
                 loss["exact"] = True
-        case "once":
+        case "not_applied":
             for call in calls:
                 if call.get("key") == steps[0]["key"]:
                     call["outcome"] = "Unavailable"
         case "order":
             steps[0]["start"] = steps[0]["end"] = steps[-1]["end"] + 1
-        case "saved":
+        case "atomic: an export":
             succeeded("export")[-1]["variables"]["table"] = "0"
         case "lossless":
             it.options = dataclasses.replace(it.options, copies=2)
@@ -47,7 +47,7 @@ def spoil(rule: str, it: Record) -> None:
             pass_a_ceiling(it)
         case "causes":
             succeeded("save")[-1].update(outcome="Unavailable", start=0, end=1)
-        case "warm":
+        case "atomic: a warm start":
             calls.append({**succeeded("export")[-1], "op": "heir_read", "heir": "0"})
 
 
@@ -63,13 +63,13 @@ def test_the_promises_are_kept_and_a_doctored_record_is_caught(tmp_path, monkeyp
 
     def is_caught(rule: str) -> bool:
         spoil(rule, doctored := copied(recorded))
-        return rule in broken(doctored)
+        return rule.partition(":")[0] in broken(doctored)
 
-    for rule in ("saved", "serial", "warm"):
+    for rule in ("atomic: an export", "serial", "atomic: a warm start"):
         assert is_caught(rule), rule
     # The other rules need no replay, which takes most of the time.
-    monkeypatch.setattr(Checker, "replay", lambda _: None)
-    rules = ["bounded", "errors", "access", "progress", "losses", "once", "order", "lossless"]
+    monkeypatch.setattr(Meaning, "run_branches", lambda _: ())
+    rules = ["bounded", "errors", "access", "progress", "no_silent_loss", "not_applied", "order", "lossless"]
     for rule in [*rules, "memory", "causes"]:
         assert is_caught(rule), rule
     intrusion = next(call for call in recorded.calls["mixed"] if call.get("intrudes"))

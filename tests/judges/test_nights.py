@@ -4,7 +4,7 @@ import pytest
 from judging import broken, made_up, record
 
 from judge.runner import check
-from judge.workloads.nights.checker import FACTOR
+from judge.workloads.nights.meaning import FACTOR
 
 MONDAY, TUESDAY = [7, 100, 100], [8, 250, 250]
 LOSS = {"generation": 1, "reason": "a shard"}
@@ -79,7 +79,7 @@ def test_a_sound_record_passes():
         ("names_outlast_backups", "survivor", {"outcome": "CheckpointError", "maybe": False}),
         ("names_outlast_backups", "survivor", {"mark": TUESDAY}),
         ("names_outlast_backups", "erasure", {"start": 18.6}),
-        ("whole_states", "export", {"mark": [7, 100, 99]}),
+        ("atomic", "export", {"mark": [7, 100, 99]}),
         ("forks", "fork", {"variables": ["chain", "total"]}),
         ("forks", "forked", {"mark": TUESDAY, "then": [8 * FACTOR + 1, 255, 255]}),
         ("forks", "forked", {"token": 2}),
@@ -106,7 +106,7 @@ def test_a_sound_record_passes():
         ("copies_leave_compute_tasks", "fault", {"misplaced": ["machine-3-compute-0"]}),
         ("copy_by_hand_is_left_alone", "by_hand", {"changed": ["fences/7"]}),
         ("procedures_work", "procedure", {"is_done": False}),
-        ("losses_have_causes", "fault", {"may_lose": []}),
+        ("causes", "fault", {"may_lose": []}),
         ("errors", "told", {"losses": [LOSS | {"workspace": "evaluation-1"}]}),
         ("errors", "pause", {"outcome": "KeyConflict", "maybe": False}),
         ("bounded", "names", {"start": -28}),

@@ -41,4 +41,4 @@ def test_a_holder_is_lost_for_good(tmp_path, tmp_path_factory):
     last = [call for call in recorded.calls["lossless"] if call["op"] == "sight"][-1]
     last |= {"outcome": "Unavailable", "whole": False}
     assert broken(declare(recorded, [(killed, time.time())])) == {}
-    assert list(broken(declare(recorded, []))) == ["blameless"]
+    assert list(broken(declare(recorded, []))) == ["causes"]

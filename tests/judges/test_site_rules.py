@@ -6,7 +6,7 @@ from judging import broken, made_up
 from judge.record import load
 from judge.runner import options_for
 from judge.site import Site
-from judge.workloads.chains.checker import ROWS, advance
+from judge.workloads.chains.meaning import ROWS, advance
 
 FIRST = [0] * ROWS
 SECOND = advance(FIRST, 1)
@@ -76,14 +76,14 @@ def test_a_sound_record_passes():
         ("causes", "drain", {"outcome": "Unavailable"}),
         ("bounded", "drain", {"must_empty": False, "start": -30}),
         ("bounded", "first", {"start": -30}),
-        ("errors_have_causes", "save", {"outcome": "Unavailable"}),
-        ("errors_have_causes", "save", {"outcome": "CheckpointError", "end": 3.2}),
-        ("errors_have_causes", "fault", {"errors": []}),
-        ("losses_have_causes", "fault", {"may_lose": []}),
-        ("losses_have_causes", "told", {"copies": 2}),
+        ("errors", "save", {"outcome": "Unavailable"}),
+        ("causes", "save", {"outcome": "CheckpointError", "end": 3.2}),
+        ("errors", "fault", {"errors": []}),
+        ("causes", "fault", {"may_lose": []}),
+        ("causes", "told", {"copies": 2}),
         ("once", "survey", {"history": [[1, "ticket-1"], [3, "ticket-4"], [4, "ticket-4"]]}),
         ("order", "survey", {"history": [[1, "ticket-4"], [3, "ticket-1"]]}),
-        ("serial", "survey", {"chain": SECOND}),
+        ("atomic", "survey", {"chain": SECOND}),
         ("serial", "last", {"fetched": FIRST}),
         ("saved", "save", {"step": 2}),
         ("not_applied", "last", {"outcome": "Unavailable", "maybe": False}),
@@ -109,8 +109,8 @@ def test_a_run_that_was_cut_short_is_caught():
 
 def test_only_a_fault_that_did_not_wait_for_calm_is_felt_after_its_end():
     assert judged("fault", {"start": -13, "end": -11, "unsettled": True}) == []
-    assert "losses_have_causes" in judged("fault", {"start": -14, "end": -13, "unsettled": True})
-    assert "losses_have_causes" in judged("fault", {"start": 2, "end": 2.9})
+    assert "causes" in judged("fault", {"start": -14, "end": -13, "unsettled": True})
+    assert "causes" in judged("fault", {"start": 2, "end": 2.9})
 
 
 def test_a_watch_on_memory_that_crashes_is_caught(tmp_path, monkeypatch):

@@ -4,10 +4,11 @@ import dataclasses
 import json
 
 import pytest
-from judging import broken, record, rules_of
+from judging import broken, model_of, record
 
 from judge.checks.blame import errors_without_cause
 from judge.checks.causes import Causes
+from judge.checks.checker import check_workload
 from judge.runner import check
 
 
@@ -19,9 +20,8 @@ def recorded(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def truth(recorded):
-    checker = rules_of(recorded)
-    checker.run()
-    return checker
+    check_workload(model := model_of(recorded))
+    return model
 
 
 def test_the_promises_hold_under_faults(recorded):
@@ -86,7 +86,7 @@ class Forger:
     def applied_though_refused(self):
         del self.step["log"]
         self.step["outcome"] = "Unavailable"
-        return "not applied"
+        return "not_applied"
 
     def overtaken(self):
         unsent = {**self.step, "ticket": -1, "key": "overtaken", "outcome": "Unavailable"}

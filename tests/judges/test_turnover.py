@@ -43,7 +43,7 @@ def test_a_sound_record_passes():
         ("once", 4, {"most": 2}),
         ("saved", 4, {"seen": "0x0"}),
         ("order", 2, {"step": 0}),
-        ("told", 8, {"seen": "0x0"}),
+        ("no_silent_loss", 8, {"seen": "0x0"}),
         ("dropped", 11, {"seen": "0x1"}),
         ("not_applied", 11, {"seen": "0x10"}),
         ("bounded", 5, {"end": 36}),

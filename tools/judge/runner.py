@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
+from judge.checks.checker import check_workload
 from judge.checks.fault_log import FaultLog
 from judge.checks.site import SiteRules
 from judge.faults import SCHEDULES
@@ -49,13 +50,15 @@ def check(record: Record) -> tuple[dict[str, list[str]], dict[str, Any]]:
     """The violations by rule, and enough of a summary to see that each rule had something to judge."""
     faults = FaultLog(record.options, record.site)
     everyone = [call for calls in record.calls.values() for call in calls]
-    judges = {name: WORKLOADS[name].rules(record.options, it, faults) for name, it in record.calls.items()}
+    models = {name: WORKLOADS[name].model(record.options, it, faults) for name, it in record.calls.items()}
     site, violations, cases = SiteRules(record.options, everyone, faults), defaultdict(list), Counter[str]()
-    for rules in (site, *judges.values()):
-        rules.run()
+    site.run()
+    for model in models.values():
+        check_workload(model)
+    for rules in (site, *models.values()):
         cases += rules.cases
         for rule, found in rules.violations.items():
             violations[rule] += found
-    summaries = {name: rules.summary() for name, rules in judges.items()}
-    longest = round(max(it.longest_wait for it in judges.values()), 2)
+    summaries = {name: rules.summary() for name, rules in models.items()}
+    longest = round(max(it.longest_wait for it in models.values()), 2)
     return dict(violations), {**site.summary(), **summaries, "cases": cases, "longest_wait_seconds": longest}

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any, ClassVar
 
 from harness.threads import at_work
-from judge.checks.rules import Rules
+from judge.checks.model import Model
 from judge.needs import Need
 from judge.options import Options
 from judge.site import Layout, Site
@@ -21,7 +21,7 @@ TAIL_BYTES = 1 << 17
 
 class Workload:
     name: ClassVar[str]
-    rules: ClassVar[type[Rules]]
+    model: ClassVar[type[Model]]
     defaults: ClassVar[dict[str, Any]]
     """The options that it sets if it is a run's first workload."""
     allows = Need.ROLLBACKS | Need.OUTAGES

@@ -44,6 +44,13 @@ class FaultLog:
         late = {"start": call["start"] - AFTERMATH_SECONDS, "end": call.get("end", math.inf)}
         return [it for it in self.faults if overlap(it, late if "unsettled" in it else call)]
 
+    def is_struck(self, call: dict) -> bool:
+        """Whether one of those did anything."""
+        return any(fault["kind"] != "nothing" for fault in self.during(call))
+
+    def lacks_the_store(self, call: dict) -> bool:
+        return self.meets(call, self.away)
+
     def may_lose(self, call: dict, copies: int) -> bool:
         return any(copies in fault["may_lose"] for fault in self.during(call))
 

@@ -1,10 +1,9 @@
-"""What every workload's checker builds on."""
+"""Stating rules over calls, and keeping what breaks them."""
 
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from judge.checks.blame import Blame, errors_without_cause
 from judge.checks.fault_log import FaultLog
 from judge.options import Options
 
@@ -49,14 +48,6 @@ class Rules:
         for call in calls:
             self.require("bounded", call.get("end", math.inf) - call["start"] < BOUND_SECONDS, call)
             self.longest_wait = max(self.longest_wait, call.get("end", 0) - call["start"])
-
-    def errors_have_harms(self, calls: list[dict]) -> None:
-        for call in errors_without_cause(calls, self.faults.causes) if self.faults.causes else ():
-            self.flag("causes", "no fault accounts for its error", call)
-
-    def losses_have_harms(self, blame: Blame) -> None:
-        for loss in blame.losses_without_cause(self.faults.causes) if self.faults.causes else ():
-            self.flag("causes", f"no fault accounts for generation {loss['generation']}: {loss['reason']}")
 
     def _show(self, call: object) -> str:
         if not isinstance(call, dict) or "start" not in call:

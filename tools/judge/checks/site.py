@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 
+from judge.checks.blame import errors_without_cause
 from judge.checks.rules import Rules
 from judge.record import is_ok
 
@@ -43,7 +44,8 @@ class SiteRules(Rules):
     def drains(self, calls: list[dict]) -> None:
         """One that `must_empty` its machine may take as long as that needs."""
         self.bounded(it for it in calls if not it["must_empty"])
-        self.errors_have_harms(calls)
+        for it in errors_without_cause(calls, self.faults.causes) if self.faults.causes else ():
+            self.flag("causes", "no fault accounts for its error", it)
         for it in calls:
             is_done = is_ok(it) and (it["emptied"] or not it["must_empty"])
             self.require("drains", is_done or it.get("outcome") in PASSING, it)

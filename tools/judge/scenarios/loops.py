@@ -10,7 +10,7 @@ import numpy as np
 import stepwise as sw
 from harness import inject
 from judge.waiting import in_background
-from judge.workloads.chains.checker import FOR_A_FAULT
+from judge.workloads.chains.meaning import FOR_A_FAULT
 from judge.workloads.job import write_parquet
 
 from .stage import BOTH, Stage, outcome

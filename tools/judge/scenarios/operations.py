@@ -12,7 +12,7 @@ import stepwise as sw
 from harness import inject
 from harness.cluster import PORT, Cluster, Node
 from judge.waiting import hold, wait_until
-from judge.workloads.chains.checker import FOR_A_FAULT
+from judge.workloads.chains.meaning import FOR_A_FAULT
 from stepwise._local import run_command
 
 from .long_work import USER, counter

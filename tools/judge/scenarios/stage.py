@@ -19,7 +19,7 @@ from judge.waiting import PATIENCE, hold, in_background, wait_until
 from judge.workload import Workload, working
 from judge.workloads import WORKLOADS
 from judge.workloads.chains import Chains
-from judge.workloads.chains.checker import FOR_A_FAULT
+from judge.workloads.chains.meaning import FOR_A_FAULT
 
 SETTLE_SECONDS = 100
 MIB = 1 << 20

@@ -11,8 +11,8 @@ from harness import folders, inject
 from harness.cluster import Cluster
 from harness.threads import at_work
 from judge.waiting import hold, wait_until
-from judge.workloads.chains.checker import FOR_A_FAULT
 from judge.workloads.chains.clients import USER, Trainer
+from judge.workloads.chains.meaning import FOR_A_FAULT
 
 from .stage import BOTH, Stage, acknowledging, outcome, succeeded
 

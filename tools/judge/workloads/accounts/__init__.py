@@ -1,6 +1,6 @@
 """Training and transfers on several workspaces, by clients that crash and carry on from their records.
 
-`timeline` works out the one order that the record allows, and replays it. `rules` holds each call to that.
+`timeline` works out the one order that the record allows, and replays it. `meaning` gives it to the checker.
 """
 
 import contextlib
@@ -19,15 +19,15 @@ from judge.workloads.job import Size as Size
 from judge.workloads.job import new_job as new_job
 from stepwise.bench.hostile import TASK_BYTES
 
-from .checker import Checker
 from .load import Load
+from .meaning import Meaning
 from .workload import HOT_WIDTH, Shape
 
 
 class Accounts(Workload):
     """Training and sparse transfers in several workspaces, by clients that crash and start again."""
 
-    name, rules, allows = "accounts", Checker, Workload.allows | Need.FLIPPED_BITS
+    name, model, allows = "accounts", Meaning, Workload.allows | Need.FLIPPED_BITS
     defaults: ClassVar = dict(faults="storms", seconds=60, machines=5, shard_grace=20, clients=3, links=True)
     is_attacked_to_the_end = True
 

@@ -1,4 +1,4 @@
-"""What one workspace's clients were told, and whether they were all told the same."""
+"""What one workspace's clients were told."""
 
 from __future__ import annotations
 
@@ -74,20 +74,11 @@ class Evidence:
             self._name(step, key)
         for loss in (sw.Loss(**fields) for fields in call.losses):
             self.told[loss.generation] = min(self.told.get(loss.generation, math.inf), call.end or call.start)
-            if (first := self._losses.get(loss.generation)) is None:
+            if loss.generation not in self._losses:
                 self._losses[loss.generation] = loss
                 for step, key in zip(loss.steps, loss.keys, strict=True):
                     self._name(step, key)
-            elif not _agree(first, loss):
-                self.violations.append(
-                    Violation("losses", f"{call} was told of {loss}, and another of {first}")
-                )
 
     def _name(self, step: int, key: str) -> None:
         if self.keys.setdefault(step, key) != key:
             self.violations.append(Violation("numbers", f"step {step} is both {self.keys[step]} and {key}"))
-
-
-def _agree(first: sw.Loss, second: sw.Loss) -> bool:
-    both_exact = first.exact and second.exact
-    return first.restored_step == second.restored_step and (not both_exact or first.steps == second.steps)

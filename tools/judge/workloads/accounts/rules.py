@@ -1,4 +1,4 @@
-"""What must hold of the calls, given the timeline."""
+"""The rules that are this workload's own. Most need the timeline."""
 
 from __future__ import annotations
 
@@ -8,48 +8,15 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from judge.checks.causes import NEED_A_FAULT
 from judge.checks.fault_log import FaultLog
 
 from .evidence import Evidence, Violation
 from .records import AUDITOR, Call
 from .timeline import Moment, Timeline
-from .workload import must_fail
 
-ANY_CALL_MAY_GET = ("Unavailable", "Overloaded", "StepsLost")
-MAY_ALSO_GET = {
-    "open": ("OutcomeUnknown",),
-    "compile": ("OutcomeUnknown",),
-    "step": ("OutcomeUnknown", "ResultExpired"),
-    "repeat": ("OutcomeUnknown", "ResultExpired"),
-    "save": ("CheckpointError", "SaveUnfinished", "OutcomeUnknown"),
-    "restore": ("CheckpointError", "OutcomeUnknown"),
-    "acknowledge": ("OutcomeUnknown",),
-}
 CATCH_UP_SECONDS = 5
 
 Violations = Iterator[Violation]
-
-
-def errors_are_deserved(evidence: Evidence, _: Timeline) -> Violations:
-    for call in evidence.calls:
-        deserved = call.error == "StepFailed" and call.key and must_fail(call.key)
-        deserved = deserved or _met_flipped_bits(call, evidence)
-        if not deserved and call.error not in (None, *ANY_CALL_MAY_GET, *MAY_ALSO_GET.get(call.what, ())):
-            yield Violation("errors", f"{call} got {call.error} at {call.end:.1f}: {call.message}")
-
-
-def errors_have_causes(evidence: Evidence, _: Timeline) -> Violations:
-    if not evidence.causes:
-        return
-    for call in evidence.calls:
-        # A checkpoint may be retired between its save and its restore.
-        is_retired = call.what == "restore" and call.error == "CheckpointError"
-        needs_a_fault = call.error in NEED_A_FAULT and not is_retired
-        if needs_a_fault and not evidence.causes.explain_error(call.start, call.end, call.message):
-            yield Violation(
-                "causes", f"no fault accounts for {call}'s {call.error} at {call.end:.1f}: {call.message}"
-            )
 
 
 def losses_follow_their_causes(evidence: Evidence, _: Timeline) -> Violations:
@@ -61,39 +28,6 @@ def losses_follow_their_causes(evidence: Evidence, _: Timeline) -> Violations:
         since = max((it.start for it in steps if it.generation < loss.generation), default=-math.inf)
         if not evidence.causes.explain_loss(since, evidence.told[loss.generation], loss.exact):
             yield Violation("causes", f"no fault at that time accounts for {loss}")
-
-
-def _met_flipped_bits(call: Call, evidence: Evidence) -> bool:
-    """Whether it needed a shard that had to be loaded from a part while that was damaged."""
-    if call.error != "CheckpointError" or "checksum is wrong" not in call.message:
-        return False
-    flips = (fault for fault in evidence.faults.faults if fault["kind"] == "flip_bits")
-    flips = (flip for flip in flips if any(part in call.message for part in flip["targets"]))
-    return any(
-        it["start"] < call.end and call.start < it["start"] + it["seconds"] + CATCH_UP_SECONDS for it in flips
-    )
-
-
-def refused_steps_are_not_applied(evidence: Evidence, _: Timeline) -> Violations:
-    """Each commit of a key needs an attempt that was not refused, or that was told of that commit's loss."""
-    commits = defaultdict(list)
-    for step, key in evidence.keys.items():
-        commits[key].append(step)
-    for key, steps in commits.items():
-        attempts = evidence.attempts.get(key, [])
-        told = {step for call in attempts for loss in call.losses for step in loss["steps"]}
-        unexplained = [step for step in steps if step not in told and step not in evidence.results]
-        if attempts and len(unexplained) > sum(not (call.refused or call.succeeded) for call in attempts):
-            said = [call.error for call in attempts]
-            yield Violation("not applied", f"{key} committed as {unexplained}, but was only told {said}")
-
-
-def saved_steps_stay(evidence: Evidence, timeline: Timeline) -> Violations:
-    for call in evidence.calls:
-        if call.what == "save" and call.succeeded:
-            loss = timeline.undone_by.get(call.step)
-            if loss and loss.generation not in evidence.deliberate:
-                yield Violation("saved", f"{call} saved step {call.step}, which was undone by {loss}")
 
 
 def losses_have_causes(evidence: Evidence, _: Timeline) -> Violations:
@@ -193,10 +127,6 @@ def _out_of_order(call: Call, moments: list[Moment]) -> Violation:
 
 
 RULES = (
-    errors_are_deserved,
-    errors_have_causes,
-    refused_steps_are_not_applied,
-    saved_steps_stay,
     losses_have_causes,
     losses_follow_their_causes,
     calls_take_effect_in_order,

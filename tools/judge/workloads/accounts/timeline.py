@@ -11,9 +11,11 @@ from typing import NamedTuple
 import numpy as np
 
 import stepwise as sw
+from judge.checks.course import Commit
 from judge.workloads.job import digest
 
 from .evidence import Evidence, Violation
+from .records import Call
 from .workload import READABLE, Steps, split_key
 
 
@@ -54,6 +56,9 @@ class Timeline:
 
     def __init__(self, evidence: Evidence) -> None:
         self.violations: list[Violation] = []
+        self.commits: dict[int, Commit] = {}
+        self.fetches: list[tuple[Call, bool]] = []
+        """Whether each call fetched the bits that its step does serially."""
         self.after_step: dict[int, list[Moment]] = defaultdict(list)
         """When each step was the last that stood: first when it committed, then after any rollback to it."""
         self.holding: dict[tuple[str, str], list[Moment]] = defaultdict(list)
@@ -67,7 +72,6 @@ class Timeline:
         self._states: dict[int, dict[str, np.ndarray]] = {}
         self._standing: list[int] = []
         self._indices: dict[str, list[int]] = defaultdict(list)
-        self._standing_keys: dict[str, int] = {}
         self._now, self._blind = Moment(0, 0), False
         self._replay()
 
@@ -96,17 +100,16 @@ class Timeline:
         return any(not loss.exact and loss.restored_step < step <= last for loss, last in self._losses)
 
     def _commit(self, step: int, key: str) -> None:
+        parent = self.commits[self._standing[-1]] if self._standing else None
+        self.commits[step] = Commit(step, key, parent, stands=True)
         if key not in self._evidence.attempts:
-            return self._violate("once", f"step {step} is {key}, which nobody asked for")
+            return
         client, index = split_key(key)
-        if key in self._standing_keys:
-            self._violate("once", f"{key} was applied as step {self._standing_keys[key]} and as step {step}")
-        elif self._indices[client] and self._indices[client][-1] > index:
+        if self._indices[client] and self._indices[client][-1] > index:
             self._violate(
                 "order", f"{key} committed as step {step}, after {client}/{self._indices[client][-1]}"
             )
         self._standing.append(step)
-        self._standing_keys[key] = step
         self._indices[client].append(index)
         try:
             expected = self._reference.run(key)
@@ -115,8 +118,7 @@ class Timeline:
             self._violate("atomic", f"step {step} ({key}) committed, but run serially it fails: {error}")
         self.unreplayable += self._blind
         for call in () if self._blind else self._evidence.results.get(step, ()):
-            if call.digest not in (None, expected):
-                self._violate("serial", f"{call} fetched other bits than step {step} does serially")
+            self.fetches.append((call, call.digest in (None, expected)))
         self._note(step)
 
     def _roll_back_through(self, step: int) -> None:
@@ -129,8 +131,8 @@ class Timeline:
         undone = []
         while self._standing and self._standing[-1] > loss.restored_step:
             undone.append(step := self._standing.pop())
-            self._standing_keys.pop(key := self._evidence.keys[step], None)
-            self._indices[split_key(key)[0]].pop()
+            self.commits[step].stands = False
+            self._indices[split_key(self._evidence.keys[step])[0]].pop()
             self.undone_by[step] = loss
         if undone[::-1] != loss.steps if loss.exact else not set(loss.steps) <= set(undone):
             odd = sorted(set(undone) ^ set(loss.steps))[:10]

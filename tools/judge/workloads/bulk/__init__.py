@@ -14,8 +14,8 @@ from judge.workloads.job import Size as Size
 from judge.workloads.job import new_job as new_job
 
 from . import model
-from .checker import Checker
 from .clients import Client, Mover, Reader, Saver, Trainer, Writer
+from .meaning import Meaning
 
 CLIENTS = (Writer, Writer, Reader, Reader, Mover, Saver, Trainer)
 PATIENCE_SECONDS = 90
@@ -24,7 +24,7 @@ PATIENCE_SECONDS = 90
 class Bulk(Workload):
     """Large feeds, fetches and reads, moves, saves and a training loop, with one copy and two."""
 
-    name, rules = "bulk", Checker
+    name, model = "bulk", Meaning
     defaults: ClassVar = {"faults": "singles", "links": True}
 
     def __init__(self, site: Site) -> None:

@@ -14,8 +14,8 @@ from judge.workloads.job import Job as Job
 from judge.workloads.job import Size as Size
 from judge.workloads.job import new_job as new_job
 
-from .checker import Checker
 from .clients import Trainer
+from .meaning import Meaning
 
 PATIENCE_SECONDS = 40
 
@@ -23,7 +23,7 @@ PATIENCE_SECONDS = 40
 class Chains(Workload):
     """One small step at a time, and saves, with one copy and two, on tasks of little memory."""
 
-    name, rules = "chains", Checker
+    name, model = "chains", Meaning
     defaults: ClassVar = {"faults": "runbook", "links": True}
 
     def __init__(self, site: Site) -> None:

@@ -9,7 +9,7 @@ import stepwise as sw
 from harness.cluster import Access
 from judge.record import Recorder, is_ok
 
-from .checker import FACTOR, PRIME, ROWS
+from .meaning import FACTOR, PRIME, ROWS
 
 USER = "ada"
 SAVE_SECONDS = 3

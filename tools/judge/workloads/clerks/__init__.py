@@ -22,14 +22,14 @@ from judge.workloads.job import Size as Size
 from judge.workloads.job import new_job
 from judge.workloads.tickets import Tickets
 
-from .checker import Checker
 from .clerks import CLERKS, Clerk, Saver
+from .meaning import Meaning
 
 
 class Clerks(Workload):
     """Restores, quotas, named runs, variables, drops and lists of users, on S3."""
 
-    name, rules = "clerks", Checker
+    name, model = "clerks", Meaning
     defaults: ClassVar = {"faults": "ambushes", "clients": 4, "shard_grace": 6, "s3": True}
     layout = staticmethod(Tickets.layout)
 

@@ -9,14 +9,14 @@ from judge.site import Layout, Site
 from judge.workload import Workload
 from judge.workloads.client import Client
 
-from .checker import Checker
 from .clients import Looper, Mover, Stepper
+from .meaning import Meaning
 
 
 class Delayed(Workload):
     """Delayed gradients, through loops, saves, restores, forks and moves, with one copy and two."""
 
-    name, rules = "delayed", Checker
+    name, model = "delayed", Meaning
     defaults: ClassVar = {"faults": "singles", "links": True}
 
     def __init__(self, site: Site) -> None:

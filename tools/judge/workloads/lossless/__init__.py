@@ -15,8 +15,8 @@ from judge.workloads.job import Job as Job
 from judge.workloads.job import Size as Size
 from judge.workloads.job import new_job
 
-from .checker import Checker
 from .clients import QUOTA, Caller, Keeper, Neighbour, Trainer
+from .meaning import Meaning
 from .sights import MENDING_SECONDS, Drainer, Inspector, Watcher, await_whole
 from .workload import WRITERS, write_files
 
@@ -26,7 +26,7 @@ KINDS = ("write",) * WRITERS + ("look", "aside")
 class Lossless(Workload):
     """Two copies, slow steps, cancels and Parquet, beside a neighbour who asks for too much."""
 
-    name, rules, allows = "lossless", Checker, Need.NOTHING
+    name, model, allows = "lossless", Meaning, Need.NOTHING
     defaults: ClassVar = {"faults": "failovers", "seconds": 120, "compute_tasks": 4, "machines": 8}
 
     def __init__(self, site: Site) -> None:

@@ -17,7 +17,6 @@ from judge.workloads.job import Job as Job
 from judge.workloads.job import Size as Size
 from judge.workloads.job import new_job as new_job
 
-from .checker import Checker
 from .clients import (
     WORKSPACE,
     Bystander,
@@ -31,6 +30,7 @@ from .clients import (
     Trainer,
     Writer,
 )
+from .meaning import Meaning
 from .shapes import SHAPES, SHARDS
 
 USUAL_KINDS = ("train", "sparse", "count", "dense", "decay", "shift", "peek", "survey")
@@ -40,7 +40,7 @@ CAST = (Trainer, Meddler, Bystander, Bystander, Writer, Keeper, Heir, Neighbour)
 class Mixed(Workload):
     """Training with owners, whole-variable steps, large writes, warm starts and revocations."""
 
-    name, rules = "mixed", Checker
+    name, model = "mixed", Meaning
     defaults: ClassVar = {"faults": "damage", "shard_grace": 6, "copies": 1, "placer": "flat"}
 
     def __init__(self, site: Site) -> None:

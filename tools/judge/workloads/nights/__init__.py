@@ -17,9 +17,9 @@ from judge.workloads.job import Job as Job
 from judge.workloads.job import Size as Size
 from judge.workloads.job import new_job as new_job
 
-from .checker import Checker
 from .keepers import Evaluator, Keeper
 from .loops import Meddler, Nightly
+from .meaning import Meaning
 
 PATIENCE_SECONDS = 120
 
@@ -27,7 +27,7 @@ PATIENCE_SECONDS = 120
 class Nights(Workload):
     """Names, forks, deltas, evaluations, growing folders and keyed tables, with one copy and two."""
 
-    name, rules, is_surveyed_from_the_store = "nights", Checker, True
+    name, model, is_surveyed_from_the_store = "nights", Meaning, True
     allows = Workload.allows | Need.BACKUPS
     defaults: ClassVar = {"faults": "runbook", "seconds": 300, "links": True}
 

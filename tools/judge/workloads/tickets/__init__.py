@@ -21,13 +21,13 @@ from judge.workloads.job import Size as Size
 from judge.workloads.job import new_job
 
 from . import clients
-from .checker import Checker
+from .meaning import Meaning
 
 
 class Tickets(Workload):
     """Bursts, retries, hang-ups, reads, saves and restores in one workspace, and an intruder."""
 
-    name, rules = "tickets", Checker
+    name, model = "tickets", Meaning
     defaults: ClassVar = {"faults": "volleys", "seconds": 120, "shard_grace": 6}
 
     def __init__(self, site: Site) -> None:

@@ -1,7 +1,7 @@
 """The tree of states that clients saw. Rollbacks make its branches."""
 
-from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from judge.workloads.job import digest
@@ -65,39 +65,30 @@ class Tree:
             state.parent.children.append(state)
             state = state.parent
 
-    def replay(self, oracle: Oracle, keys: dict[int, str], flag: Callable) -> None:
+    def replay(self, oracle: Oracle) -> Iterator[tuple[dict, bool]]:
         """Runs every branch serially, compares what was seen, and gives each witness its `state`."""
-        used: Counter = Counter()
         stack, clock = [(self.root, oracle.initial)], 0
         while stack:
             state, values = stack.pop()
-            key = keys.get(state.ticket)
             if values is None:
                 state.left = clock
-                used[key] -= 1
                 continue
             state.entered = clock = clock + 1
-            used[key] += 1
             if state.parent:
                 values = oracle.apply(values, state.ticket)
-                if key and used[key] > 1:
-                    flag("once", f"{key} is applied again at depth {state.depth}", *state.witnesses[:1])
             for name in TABLES:
                 self.by_digest[name, digest(values[name])].append(state)
             for call in state.witnesses:
                 call["state"] = state
-                compare(call, state, values, flag)
+                yield call, agrees(call, state, values)
             stack += [(state, None), *((child, values) for child in state.children)]
 
 
-def compare(call: dict, state: State, values: dict, flag: Callable) -> None:
-    if call["log"] != values["log"].tolist():
-        flag("atomic", "the log mixes several states", call)
-    if call["op"] != "step":
-        return
-    if call["ticket"] != state.ticket:
-        flag("serial", "it got another step's answer", call)
-    elif call["mix"] != values["mix"]:
-        flag("serial", "its integers differ from the model's", call)
-    elif call["loss"] != digest(values["loss"]):
-        flag("serial", "its floats differ from the serial run's", call)
+def agrees(call: dict, state: State, values: dict) -> bool:
+    """A step must also have its own answer, the model's integers and the serial run's floats."""
+    wanted = {"log": values["log"].tolist()}
+    if call["op"] == "step":
+        if call["ticket"] != state.ticket:
+            return False
+        wanted |= {"mix": values["mix"], "loss": digest(values["loss"])}
+    return all(call[name] == it for name, it in wanted.items())

@@ -19,14 +19,14 @@ from judge.workloads.job import Job as Job
 from judge.workloads.job import Size as Size
 from judge.workloads.job import new_job as new_job
 
-from .checker import Checker
 from .clients import Client, cast
+from .meaning import Meaning
 
 
 class Turnover(Workload):
     """Hundreds of workspaces that are saved, dropped and made again, and a crowd that saves one."""
 
-    name, rules, is_surveyed_from_the_store = "turnover", Checker, True
+    name, model, is_surveyed_from_the_store = "turnover", Meaning, True
     allows = Workload.allows | Need.BACKUPS | Need.TAKEOVERS
     defaults: ClassVar = {"faults": "backups", "shard_grace": 6}
 

@@ -1,9 +1,11 @@
-"""Holds the clerks' record to the promises. Each rule takes one clerk's calls, and yields what breaks it."""
+"""What the clerks' calls mean. Each rule takes one clerk's calls, and yields what breaks it."""
 
 from collections import defaultdict
 from collections.abc import Iterator
 
-from judge.checks.rules import Rules
+from judge.checks.course import IN_DOUBT
+from judge.checks.diary import Entry
+from judge.checks.model import Model, Outcomes
 
 from .workload import Oracle
 
@@ -23,30 +25,19 @@ def did(call: dict, *ops: str) -> bool:
     return call["op"] in ops and call.get("outcome") == "ok"
 
 
-def errors(calls: Calls) -> Iterator:
-    yield from (it for it in calls if it.get("outcome", "ok") not in ANY_CALL | ALSO.get(it["op"], set()))
-
-
-def serial(calls: Calls) -> Iterator:
-    """The table is what the steps in the history make of it."""
-    oracle = Oracle()
+def diary(calls: Calls) -> Iterator[Entry]:
+    """A clerk's keys are small numbers."""
     for call in calls:
-        if did(call, "audit") and call["is_still"] and oracle.table_after(call["keys"]) != call["table"]:
-            yield call
-
-
-def steps_stand(calls: Calls) -> Iterator:
-    """A saved step stays for good, and any other until its run is told of a loss or goes back."""
-    saved, unsaved = set(), set()
-    for call in calls:
+        if call["op"] == "step" and call.get("outcome") in ("ok", *IN_DOUBT):
+            yield Entry("sent", call, 1 << int(call["key"]))
         if did(call, "step"):
-            unsaved.add(call["key"])
+            yield Entry("confirmed", call, 1 << int(call["key"]))
         elif did(call, "save"):
-            saved |= unsaved
+            yield Entry("saved", call)
         elif call["op"] == "restore" or call.get("outcome") == "StepsLost":
-            unsaved = set()
-        elif did(call, "audit") and (missing := (saved | unsaved) - set(call["keys"])):
-            yield missing, call
+            yield Entry("lost", call)
+        elif did(call, "audit"):
+            yield Entry("saw", call, sum(1 << int(key) for key in set(call["keys"])))
 
 
 def restores_stand(calls: Calls) -> Iterator:
@@ -122,9 +113,6 @@ def guests_stay_out(calls: Calls) -> Iterator:
 
 
 RULES = (
-    errors,
-    serial,
-    steps_stand,
     restores_stand,
     quotas_stand,
     idle_runs_are_told,
@@ -134,15 +122,29 @@ RULES = (
 )
 
 
-class Checker(Rules):
-    def run(self) -> None:
-        self.bounded(self.calls)
-        self.errors_have_harms(self.calls)
+class Meaning(Model):
+    def clerks(self) -> list[Calls]:
         clerks = defaultdict(list)
         for call in self.calls:
             clerks[call["client"]].append(call)
+        return list(clerks.values())
+
+    def outcomes(self, call: dict) -> Outcomes:
+        return dict.fromkeys(ANY_CALL | ALSO.get(call["op"], set()), self.has_a_harm)
+
+    def replay(self) -> Iterator[tuple[dict, bool]]:
+        """The table is what the steps in the history make of it."""
+        for calls in self.clerks():
+            oracle = Oracle()
+            audits = (it for it in calls if did(it, "audit") and it["is_still"])
+            yield from ((it, oracle.table_after(it["keys"]) == it["table"]) for it in audits)
+
+    def diaries(self) -> Iterator[Iterator[Entry]]:
+        return map(diary, self.clerks())
+
+    def run(self) -> None:
         for rule in RULES:
-            for evidence in (it for own in clerks.values() for it in rule(own)):
+            for evidence in (it for own in self.clerks() for it in rule(own)):
                 self.flag(rule.__name__, evidence)
         for op in LOOKS:
             is_answered = any(it.get("outcome") != "Unavailable" for it in self.of(op))

@@ -1,11 +1,14 @@
-"""Holds a record to the promises. It replays every state that a client saw, also those that were undone."""
+"""What the calls mean. It replays every state that a client saw, also those that were undone."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
+from collections.abc import Iterator
+from functools import cached_property
 
 import numpy as np
 
-from judge.checks.rules import Rules
-from judge.record import by_end, is_ok
+from judge.checks.course import Commit, Course, line
+from judge.checks.model import Model, Outcomes, freely
+from judge.record import is_ok
 
 from . import model
 
@@ -13,20 +16,43 @@ CALLS = ("step", "read", "save", "acknowledge", "compile")
 FOR_A_FAULT = ("Unavailable", "OutcomeUnknown", "SaveUnfinished", "ResultExpired", "StepsLost")
 FOR_THE_STORE = ("CheckpointError", "LaunchError")
 """The second is that of `stepwise export`."""
-MAY_STAND = ("ok", "OutcomeUnknown", "ResultExpired")
 FIRST = 1
 
 
-class Checker(Rules):
+class Meaning(Model):
+    reads_by_end = True
+
+    def waits(self) -> list[dict]:
+        return [it for it in self.sent if it["op"] in CALLS]
+
+    def outcomes(self, call: dict) -> Outcomes:
+        """`run` judges the loops and the survey."""
+        if call["op"] not in (*CALLS, "move", "stored"):
+            return freely(call["outcome"])
+        return {
+            **freely("ok"),
+            **dict.fromkeys(FOR_A_FAULT, self.faults.during),
+            **dict.fromkeys(FOR_THE_STORE, self.faults.lacks_the_store),
+            "PlacementError": self.faults.has_nowhere_to_go,
+        }
+
+    def rollbacks(self) -> list[dict]:
+        return self.of(*CALLS, "move", "stored", outcome="StepsLost")
+
+    @cached_property
+    def workspaces(self) -> list["Workspace"]:
+        return [Workspace(self, history) for history in self.answered("history")]
+
+    def replay(self) -> Iterator[tuple[dict, object]]:
+        for workspace in self.workspaces:
+            workspace.replay()
+            yield from ((it, it["saw"]) for it in workspace.answered("step", "read", "stored", "last_state"))
+            yield from ((it, it["chain"] == workspace.last) for it in workspace.answered("last_state"))
+
+    def courses(self) -> list[Course]:
+        return [it.course() for it in self.workspaces]
+
     def run(self) -> None:
-        self.bounded(self.of(*CALLS))
-        self.calls = by_end(self.calls)
-        for call in self.of(*CALLS, "move", "stored"):
-            self.require("errors_have_causes", is_ok(call) or self.has_cause(call), call)
-            is_loss = call["outcome"] == "StepsLost"
-            self.require(
-                "losses_have_causes", not is_loss or self.faults.may_lose(call, call["copies"]), call
-            )
         for call in self.of("fit"):
             self.require("loops_outlast_faults", is_ok(call), call)
         for call in self.of("twin"):
@@ -35,25 +61,16 @@ class Checker(Rules):
             )
         is_surveyed = len(self.of("twin")) == len(self.answered("history")) == len(model.COPIES)
         self.require("complete", is_surveyed, "a workspace could not be read at the end")
-        for history in self.answered("history"):
-            workspace = Workspace(self, history)
-            workspace.order()
-            workspace.values()
-
-    def has_cause(self, call: dict) -> bool:
-        if call["outcome"] == "PlacementError":
-            return self.faults.has_nowhere_to_go(call)
-        if call["outcome"] in FOR_THE_STORE:
-            return self.faults.meets(call, self.faults.away)
-        return call["outcome"] in FOR_A_FAULT and bool(self.faults.during(call))
+        for workspace in self.workspaces:
+            workspace.exports()
 
 
 class Workspace:
     """Its states make a tree, whose trunk is the history that stands."""
 
-    def __init__(self, checker: Checker, history: dict) -> None:
-        self.require, self.history = checker.require, history
-        self.calls = [it for it in checker.calls if it.get("workspace") == history["workspace"]]
+    def __init__(self, meaning: Meaning, history: dict) -> None:
+        self.require, self.history = meaning.require, history
+        self.calls = [it for it in meaning.calls if it.get("workspace") == history["workspace"]]
         self.parents: dict[int, tuple[int, int]] = {}
         self.trunk, self.last = {FIRST: 0}, FIRST
         """The step that made each state that stands."""
@@ -79,29 +96,30 @@ class Workspace:
     def answered(self, *ops: str) -> list[dict]:
         return [it for it in self.calls if it["op"] in ops and is_ok(it)]
 
-    def order(self) -> None:
-        tokens = [int(key) for _, key in self.history["commits"]]
-        self.require("once", len(set(tokens)) == len(tokens), self.history)
-        for _, token in self.parents.values():
-            calls = self.attempts[token]
-            may_stand = any(it["outcome"] in MAY_STAND for it in calls)
-            self.require("not_applied", may_stand, calls[-1] if calls else self.history)
-        newest = Counter[str]()
+    def course(self) -> Course:
+        """A writer looks at its answers in order, and is told of no loss in place of a step's commit."""
+        made = dict(zip(list(self.trunk)[1:], line(self.history["commits"]), strict=True))
+        numbers = {it["made"]: it["step"] for it in self.answered("step")}
+        undone = {chain: origin for chain, origin in self.parents.items() if chain not in self.trunk}
+        for chain, (_, token) in undone.items():
+            made[chain] = Commit(numbers.get(chain), str(token), None, stands=False)
+        for chain, (parent, _) in undone.items():
+            made[chain].parent = made.get(parent)
+        steps, writers = (it for it in self.calls if it["op"] == "step"), defaultdict(list)
         for call in self.answered("step"):
-            self.require("order", call["step"] > newest[call["client"]], call)
-            newest[call["client"]] = call["step"]
-            if call["made"] in self.trunk:
-                self.require("order", self.trunk[call["made"]] == call["step"], call)
-            else:
-                self.require("no_silent_loss", self.is_told_lost(call), call)
-        for call in self.answered("stored"):
-            self.require("saved", self.trunk.get(call["chain"], -1) >= call["step"], call)
-        for call in self.answered("last_state"):
-            self.require("serial", call["chain"] == self.last, call)
+            writers[call["client"]].append(call)
+        return Course(
+            list(made.values()),
+            [it | {"key": str(it["token"]), "commit": made.get(it.get("made"))} for it in steps],
+            saves=self.answered("save"),
+            sequences=writers.values(),
+            told=self.accepted_after,
+            rules_out=lambda attempt, _: attempt["outcome"] == "StepsLost",
+        )
 
-    def is_told_lost(self, call: dict) -> bool:
-        return any(
-            call["step"] > restored if steps is None else call["step"] in steps
+    def accepted_after(self, call: dict) -> Iterator[dict]:
+        return (
+            {"restored_step": restored, "steps": steps, "exact": steps is not None}
             for it in self.calls
             if "accepted" in it and it["client"] == call["client"] and it["end"] > call["end"]
             for restored, steps in it["accepted"]
@@ -147,10 +165,10 @@ class Workspace:
             todo += [(chain, -1)] * (chain not in self.trunk)
             todo += [(it, 1) for it in sorted(children[chain], key=lambda it: it not in self.trunk)]
 
-    def values(self) -> None:
-        self.replay()
-        for call in self.answered("step", "read", "stored", "last_state"):
-            self.require("serial" if call["op"] == "step" else "atomic", call["saw"], call)
+    def exports(self) -> None:
+        """One from the store has what was saved, and one from the shards all that was confirmed."""
+        for call in self.answered("stored"):
+            self.require("saved", self.trunk.get(call["chain"], -1) >= call["step"], call)
         for call in (it for it in self.answered("read") if "chain" in it and it["saw"]):
             self.require("fresh", self.last_that_stands(call["chain"]) >= self.confirmed_before(call), call)
 

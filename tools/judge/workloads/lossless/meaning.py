@@ -1,14 +1,17 @@
-"""Holds a record to the promises. Each rule yields what breaks it."""
+"""What the calls mean, where no step may be lost. Each rule yields what breaks it."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import accumulate, pairwise
 
 import numpy as np
 
+from judge.checks.course import Course, line
 from judge.checks.fault_log import FaultLog
-from judge.checks.rules import BOUND_SECONDS, Rules
+from judge.checks.model import Model, Outcomes, freely
+from judge.checks.rules import BOUND_SECONDS
 from judge.options import Options
+from judge.record import is_ok
 from judge.workloads.job import Size, digest
 
 from .workload import Oracle, diary_entry, diary_rows, examples
@@ -18,7 +21,7 @@ SPANS = ("drain", "visit", "sight", "mended", "restore")
 """Not single calls, so no bound applies."""
 
 
-class Checker(Rules):
+class Meaning(Model):
     def __init__(self, options: Options, calls: list[dict], faults: FaultLog) -> None:
         super().__init__(options, calls, faults)
         self.size = Size.of(options)
@@ -28,8 +31,44 @@ class Checker(Rules):
         self.writes = [call for call in self.steps if call["kind"] == "write"]
         self.examples = examples(self.size, all(call["from_files"] for call in self.of("source")))
 
+    def waits(self) -> list[dict]:
+        return [it for it in self.calls if it["op"] not in SPANS or "end" not in it]
+
+    def outcomes(self, call: dict) -> Outcomes:
+        """The first user sees an error only for a step that it cancelled, or while a node is down."""
+        if not call.get("typed", True):
+            return {}
+        if call["client"] == "neighbour":
+            return freely(call["outcome"])
+        own = ["StepsLost"] * (call["client"] == "keeper") + ["Cancelled"] * bool(call.get("cancel"))
+        return freely("ok", *own) | dict.fromkeys(PASSING, self.faults.during)
+
+    def replay(self) -> Iterator[tuple[dict, bool]]:
+        """By `result.step`, with slow readers at their numbers, and nothing else applied."""
+        oracle = Oracle(self.size)
+        for call in self.steps:
+            wanted = getattr(oracle, call["kind"])(call)
+            yield call | {"wanted": wanted}, wanted == call["fetched"]
+            if wanted != call["fetched"]:
+                return
+        yield from ((call, call["value"] == oracle.book.tolist()) for call in self.answered("read"))
+
+    def courses(self) -> Iterator[Course]:
+        """A client sends each step until it is answered or cancelled, and always in the same order."""
+        sent = {call["key"]: call["start"] for call in reversed(self.of("step"))}
+        saves, clients = self.answered("save"), defaultdict(list)
+        for call in sorted(self.steps + saves, key=lambda it: sent.get(it.get("key"), it["start"])):
+            clients[call["client"]].append(call)
+        for call in self.answered("history"):
+            yield Course(
+                line(call["history"]),
+                self.of("step"),
+                saves,
+                sequences=clients.values(),
+                rules_out=lambda attempt, _: not is_ok(attempt),
+            )
+
     def run(self) -> None:
-        self.bounded(it for it in self.calls if it["op"] not in SPANS or "end" not in it)
         for rule in RULES:
             for evidence in rule(self):
                 self.flag(rule.__name__, evidence)
@@ -40,35 +79,6 @@ class Checker(Rules):
             if is_loss and call["client"] not in ("neighbour", "keeper"):
                 yield call
 
-    def serial(self) -> Iterator:
-        """By `result.step`, with slow readers at their numbers, and nothing else applied."""
-        oracle = Oracle(self.size)
-        for call in self.steps:
-            if (wanted := getattr(oracle, call["kind"])(call)) != call["fetched"]:
-                yield call, wanted
-                return
-        yield from (call for call in self.answered("read") if call["value"] != oracle.book.tolist())
-
-    def once(self) -> Iterator:
-        """History has the steps that were answered, each once, and none that was cancelled."""
-        answered = [[call["step"], call["key"]] for call in self.steps]
-        for call in self.answered("history"):
-            if call["history"] != answered:
-                yield set(map(tuple, call["history"])) ^ set(map(tuple, answered))
-        yield from (pair for pair in pairwise(answered) if pair[0][0] == pair[1][0])
-
-    def order(self) -> Iterator:
-        """The order agrees with real time, and with the order in which each session sent its steps."""
-        sent = {call["key"]: call["start"] for call in reversed(self.of("step"))}
-        saves = [{**call, "step": call["step"] + 0.5} for call in self.answered("save")]
-        latest_start, latest_sent = 0, {}
-        for call in sorted(self.steps + saves, key=lambda call: call["step"]):
-            start = sent.get(call.get("key"), call["start"])
-            if call["end"] < latest_start or start < latest_sent.get(call["client"], 0):
-                yield call
-            if call["op"] == "step":
-                latest_start, latest_sent[call["client"]] = max(latest_start, start), start
-
     def each_example_once(self) -> Iterator:
         total = self.examples
         length = -(-total // (2 * self.size.replicas))
@@ -76,21 +86,6 @@ class Checker(Rules):
             ids = [it for call in self.writes[first : first + length] for it in call["fetched"]["ids"]]
             if sorted(ids) != list(range(total)):
                 yield f"epoch {first // length}"
-
-    def blameless(self) -> Iterator:
-        """The first user sees an error only for a step that it cancelled, or while a node is down."""
-        for call in self.calls:
-            outcome = call.get("outcome", "ok")
-            if call["client"] == "neighbour" or outcome == "ok":
-                continue
-            if call["client"] == "keeper" and outcome == "StepsLost":
-                continue
-            excused = outcome in PASSING and self.faults.during(call)
-            if not excused and not (outcome == "Cancelled" and call.get("cancel")):
-                yield call
-
-    def errors(self) -> Iterator:
-        yield from (call for call in self.calls if not call.get("typed", True))
 
     def quota(self) -> Iterator:
         yield from (it for it in self.of("exceed") if it.get("outcome") not in ("PlacementError", *PASSING))
@@ -157,17 +152,12 @@ class Checker(Rules):
 
 
 RULES = (
-    Checker.no_step_lost,
-    Checker.serial,
-    Checker.once,
-    Checker.order,
-    Checker.each_example_once,
-    Checker.blameless,
-    Checker.errors,
-    Checker.quota,
-    Checker.resharding,
-    Checker.drains,
-    Checker.saved,
-    Checker.carries_on,
-    Checker.complete,
+    Meaning.no_step_lost,
+    Meaning.each_example_once,
+    Meaning.quota,
+    Meaning.resharding,
+    Meaning.drains,
+    Meaning.saved,
+    Meaning.carries_on,
+    Meaning.complete,
 )

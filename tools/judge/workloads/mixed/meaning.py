@@ -1,16 +1,18 @@
-"""Holds a record to the promises. It needs no cluster. journal/mixed-check.md lists the rules."""
+"""What the calls mean. journal/mixed-check.md lists the rules."""
 
 import bisect
 import itertools
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 import stepwise as sw
 from judge.checks.blame import Blame
+from judge.checks.course import Commit, Course, losses_after
 from judge.checks.fault_log import FaultLog
-from judge.checks.rules import Rules, passed_the_list
+from judge.checks.model import Model, Outcomes, freely
+from judge.checks.rules import passed_the_list
 from judge.options import Options
-from judge.record import timeline
 from judge.workloads.job import digest
 
 from . import workload
@@ -33,7 +35,10 @@ def overlaps(start: float, end: float, calls: list[dict]) -> bool:
     return any(call["start"] < end and start < call.get("end", math.inf) for call in calls)
 
 
-class Checker(Rules):
+class Meaning(Model):
+    # A move may be refused for where it would go.
+    need_no_harm = ("abuse", "move")
+
     def __init__(self, options: Options, calls: list[dict], faults: FaultLog) -> None:
         super().__init__(options, calls, faults)
         self.blame, self.shape = Blame(calls), SHAPES[options.shape]
@@ -44,54 +49,58 @@ class Checker(Rules):
         self.losses: list[dict] = []
         self.keys: dict[int, str] = {}
         self.parents: dict[int, int] = {}
+        self.writes: set[int] = set()
         self.standing: set[int] = {0}
         # Steps that a loss which is not exact took. Others that nobody heard of may have come between them.
         self.uncertain: set[int] = set()
 
+    def waits(self) -> list[dict]:
+        return [it for it in self.calls if it["op"] != "damage" or "end" not in it]
+
+    def outcomes(self, call: dict) -> Outcomes:
+        op = call["op"]
+        # `access` and `exports` judge those two.
+        allowed = {call["outcome"]} if op in ("abuse", "export") else TRANSIENT | ALSO.get(op, set())
+        if op == "step" and Work.from_key(call["key"]).poison:
+            allowed = TRANSIENT - {"ok"} | {"StepFailed"}
+        # A hostile user may take the room that a new variable needs, but none that is in use.
+        if op == "warm_start" and self.options.hostile:
+            allowed |= {"PlacementError"}
+        if call.get("cancel"):
+            allowed |= {"Cancelled"}
+        if overlaps(call.get("born", call.get("saved_at", call["start"])), call["end"], self.tampering):
+            allowed |= {"CheckpointError"} if op != "step" else set()
+        if "born" in call and self.lost_store_and_log(call["born"], call["end"]):
+            allowed |= {"InvalidRequest"}
+        return dict.fromkeys(allowed, self.has_a_harm) | freely(*allowed & {"CheckpointError"})
+
+    def rollbacks(self) -> Blame:
+        return self.blame
+
+    def courses(self) -> Iterator[Course]:
+        if not self.answered("losses"):
+            return
+        commits: dict[int, Commit] = {}
+        for number, key in sorted(self.keys.items()):
+            parent, is_write = commits.get(self.parents[number]), number in self.writes
+            commits[number] = Commit(number, None if is_write else key, parent, number in self.standing)
+        yield Course(
+            list(commits.values()),
+            self.of("step", "write"),
+            self.answered("save"),
+            self.answered("restore"),
+            told=lambda step: losses_after(step, self.losses),
+            was_given_up=self.blame.was_given_up,
+        )
+
     def run(self) -> None:
-        self.bounded(it for it in self.calls if it["op"] != "damage" or "end" not in it)
-        self.answers()
         self.access()
-        self.have_causes()
         if self.of("give_up") or not self.answered("losses"):
             self.flag("progress", "the workspace did not recover", *self.of("give_up"))
         if self.answered("losses"):
-            self.build_tree()
-            self.once()
-            self.order()
-            self.saved()
+            self.redone()
+            self.exports()
             self.lossless()
-            self.replay()
-
-    def answers(self) -> None:
-        for call in self.calls:
-            op, outcome = call["op"], call.get("outcome")
-            if outcome is None or op == "abuse":
-                continue
-            allowed = TRANSIENT | ALSO.get(op, set())
-            if op == "step" and Work.from_key(call["key"]).poison:
-                allowed = TRANSIENT - {"ok"} | {"StepFailed"}
-            # A hostile user may take the room that a new variable needs, but none that is in use.
-            if op == "warm_start" and self.options.hostile:
-                allowed |= {"PlacementError"}
-            if call.get("cancel"):
-                allowed |= {"Cancelled"}
-            if overlaps(call.get("born", call.get("saved_at", call["start"])), call["end"], self.tampering):
-                allowed |= {"CheckpointError"} if op != "step" else set()
-            if "born" in call and self.lost_store_and_log(call["born"], call["end"]):
-                allowed |= {"InvalidRequest"}
-            if op != "export" and outcome not in allowed:
-                self.flag("errors", "an error that nothing called for", call)
-
-    def have_causes(self) -> None:
-        # `answers` says when a checkpoint may be missing. A move may be refused for where it would go.
-        judged = [
-            it
-            for it in self.calls
-            if it["op"] not in ("abuse", "move") and it.get("outcome") != "CheckpointError"
-        ]
-        self.errors_have_harms(judged)
-        self.losses_have_harms(self.blame)
 
     def access(self) -> None:
         revoked = {call["user"]: call["end"] for call in self.answered("revoke")}
@@ -126,9 +135,8 @@ class Checker(Rules):
             for loss, (restored, line, exact) in zip(self.losses, lines[1:], strict=True):
                 if not exact and loss["generation"] > call["generation"] and call["step"] > restored:
                     line[call["step"]] = call["key"]
+                    self.writes |= {call["step"]} if call["op"] == "write" else set()
                     break
-            else:
-                self.flag("losses", "it is gone, and no loss accounts for it", call)
         for root, line, exact in lines:
             for parent, number in itertools.pairwise([root, *sorted(line)]):
                 if number in self.keys or number <= parent:
@@ -147,47 +155,23 @@ class Checker(Rules):
             place = bisect.bisect_left(writes, (number, ""))
             if not Work.from_key(key) and place < len(writes):
                 self.keys[number] = key = writes[place][1]
+                self.writes.add(number)
                 doubts[key] -= 1
                 if doubts[key] < 0:
                     self.flag("once", f"step {number} is a write that was refused or never made")
+        for call in (it for it in self.of("write") if "step" in it):
+            self.require("numbers", self.keys.get(call["step"], call["key"]) == call["key"], call)
 
-    def once(self) -> None:
-        attempts = defaultdict(list)
-        for call in self.of("step"):
-            attempts[call["key"]].append(call)
-        for call in self.committed:
-            if self.keys.get(call["step"], call["key"]) != call["key"]:
-                self.flag("once", f"its number belongs to {self.keys[call['step']]}", call)
-        standing = Counter(self.keys[number] for number in self.standing - {0})
-        for key in set(self.keys.values()) & attempts.keys():
-            # A step may commit and be lost before its answer is sent.
-            allowed = MAY_HAVE_APPLIED - ({"StepsLost"} if standing[key] else set())
-            if standing[key] > 1 or not any(call.get("outcome") in allowed for call in attempts[key]):
-                self.flag("once", "it was applied twice, or though it was refused", *attempts[key])
+    def redone(self) -> None:
+        senders = {call["key"]: call["client"] for call in reversed(self.of("step"))}
         for call in self.of("acknowledge"):
-            if any(attempts[key] and attempts[key][0]["client"] != call["client"] for key in call["redo"]):
+            if any(senders.get(key, call["client"]) != call["client"] for key in call["redo"]):
                 self.flag("losses", "it was told to redo another run's key", call)
 
-    def order(self) -> None:
-        """A first attempt comes after all that was answered before it, and after its session's others."""
-        firsts = {}
-        for call in self.of("step") + self.of("write"):
-            firsts.setdefault(call["key"], call)
-        newest, previous = {"step": 0}, {}
-        for ended, call in timeline(self.committed):
-            if ended:
-                newest = max(newest, call, key=lambda it: it["step"])
-            elif firsts[call["key"]] is call:
-                for before in (newest, previous.get(call["client"], newest)):
-                    if call["step"] <= before["step"]:
-                        self.flag("order", "the second is numbered before the first", before, call)
-                previous[call["client"]] = call
-
-    def saved(self) -> None:
+    def exports(self) -> None:
+        """Each save is in the store, from which alone it is read back."""
         restores = self.answered("restore") + self.of("restore", outcome="OutcomeUnknown")
         for call in self.answered("save"):
-            if call["step"] not in self.standing and not self.blame.was_given_up(call):
-                self.flag("saved", "an acknowledged checkpoint was lost", call)
             if any(f["start"] + 1 < call["start"] and call["end"] < f["end"] - 1 for f in self.away):
                 self.flag("saved", "a save was acknowledged while the store was away", call)
         for save, export in itertools.pairwise(self.calls):
@@ -205,7 +189,12 @@ class Checker(Rules):
                 if loss["generation"] not in self.blame.deliberate:
                     self.flag("lossless", f"generation {loss['generation']}: {loss['reason']}")
 
-    def replay(self) -> None:
+    def replay(self) -> Iterator[tuple[dict, bool]]:
+        if self.answered("losses"):
+            self.build_tree()
+            yield from self.run_branches()
+
+    def run_branches(self) -> Iterator[tuple[dict, bool]]:
         """Runs every branch in the serial interpreter, and compares all that anyone saw."""
         children, witnesses = defaultdict(list), defaultdict(list)
         for number, parent in self.parents.items():
@@ -228,27 +217,23 @@ class Checker(Rules):
                 work.write(session, self.shape)
             elif work:
                 fetched = digests(steps[work.kind].run(work.feeds(self.shape)))
-            if not all(self.agrees(call, number, fetched, session) for call in witnesses[number]):
+            verdicts = [(call, self.agrees(call, fetched, session)) for call in witnesses[number]]
+            yield from () if number in self.uncertain else verdicts
+            if not all(is_equal for _, is_equal in verdicts):
                 continue
             witnesses.pop(number)
             state = workload.read_all(session) if len(children[number]) > 1 else None
             stack += [(child, state) for child in children[number]]
         self.notes["unchecked"] = sum(map(len, witnesses.values()))
 
-    def agrees(self, call: dict, number: int, fetched: dict, session: sw.Session) -> bool:
+    def agrees(self, call: dict, fetched: dict, session: sw.Session) -> bool:
         if "fetched" in call:
-            rule, is_equal = "serial", call["fetched"] == fetched
+            is_equal = call["fetched"] == fetched
         elif "heir" in call:
-            rule, is_equal = (
-                "warm",
-                call["heir"] == digest(workload.inherited(self.shape, session.read("table"))),
-            )
+            is_equal = call["heir"] == digest(workload.inherited(self.shape, session.read("table")))
         else:
-            rule = "saved" if call["op"] == "export" else "serial"
             is_equal = call["variables"] == digests(workload.read_all(session))
         self.notes[f"equal {call['op']}"] += is_equal
-        if not is_equal and number not in self.uncertain:
-            self.flag(rule, f"it differs from the serial replay at step {number}", call)
         return is_equal
 
     def summary(self) -> dict:

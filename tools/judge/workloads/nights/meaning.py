@@ -1,11 +1,12 @@
-"""Holds a record of nights to the promises."""
+"""What the calls of nights mean, and the rules for names, forks, loops and growth."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 
 from judge.checks.fault_log import FaultLog, overlap
-from judge.checks.rules import Rules
+from judge.checks.model import Model, Outcomes, freely
 from judge.options import Options
-from judge.record import by_end, is_ok
+from judge.record import is_ok
 
 LOOPS_KEPT = 7
 PRIME, FACTOR = 2**31 - 1, 48_271
@@ -30,15 +31,26 @@ def is_asked_for(reason: str) -> bool:
     return reason.endswith("was restored")
 
 
-class Checker(Rules):
+def is_whole(mark: list) -> bool:
+    """Each step adds as much to the table as to the total."""
+    return len(mark) == 3 and mark[1] == mark[2]
+
+
+class Meaning(Model):
+    reads_by_end = True
+
     def __init__(self, options: Options, calls: list[dict], faults: FaultLog) -> None:
         super().__init__(options, calls, faults)
-        self.erasures, self.during = faults.erasures, faults.during
+        self.erasures = faults.erasures
+
+    def waits(self) -> list[dict]:
+        return [it for it in self.sent if it["op"] in BOUNDED]
+
+    def replay(self) -> Iterator[tuple[dict, bool]]:
+        return ((it, is_whole(it["mark"])) for it in self.calls if "mark" in it and it["op"] != "evaluate")
 
     def run(self) -> None:
-        self.bounded(self.of(*BOUNDED))
-        self.calls = by_end(self.calls)
-        for rules in (self.leftovers, self.errors, self.states, self.loops, self.growth):
+        for rules in (self.leftovers, self.states, self.loops, self.growth):
             rules()
         for workspace in {it["workspace"] for it in self.of("named_save")}:
             self.names(workspace)
@@ -62,35 +74,35 @@ class Checker(Rules):
             has_gone_back = any(erasure["end"] < it["end"] for erasure in self.erasures)
             self.require("evaluations_leave_nothing", not it["workspaces"] or has_gone_back, it)
 
-    def errors(self) -> None:
-        """Each error and each rollback has a cause. A client's own crash is no error."""
+    def outcomes(self, call: dict) -> Outcomes:
+        """A client's own crash is no error, and the rules for names judge the errors about those."""
+        outcome = call["outcome"]
+        if outcome in ("ok", "Crash") or is_about_a_name(call):
+            return freely(outcome)
+        if outcome == "StepsLost":
+            is_own = all(it["workspace"] in (call["workspace"], call.get("fork")) for it in call["losses"])
+            return freely(outcome) if is_own or call["op"] == "warm" else {}
+        return {
+            **(freely(outcome) if self.may_be_erased(call, only_stopped=True) else {}),
+            **dict.fromkeys(FOR_A_FAULT, self.faults.is_struck),
+            "CheckpointError": self.may_lack_a_checkpoint,
+        }
+
+    def may_lack_a_checkpoint(self, call: dict) -> bool:
+        # A fault that holds up a named save or a growth may end it.
+        is_held_up = call["op"] in ("named_save", "grow") and self.faults.is_struck(call)
+        return is_held_up or self.faults.lacks_the_store(call) or self.may_be_erased(call)
+
+    def rollbacks(self) -> Iterator[dict]:
+        """A keeper's first news of each loss that nobody asked for."""
         heard = set()
         for call in (it for it in self.calls if it["outcome"] not in ("ok", "Crash")):
-            self.require("errors", self.has_cause(call), call)
             for loss in call.get("losses", ()):
                 workspace, generation, reason = loss["workspace"], loss["generation"], loss["reason"]
                 is_news = call["client"].startswith("keeper") and (workspace, generation) not in heard
                 if is_news and not is_asked_for(reason):
                     heard.add((workspace, generation))
-                    may_lose = self.faults.may_lose(call, call["copies"])
-                    self.require("losses_have_causes", may_lose, call)
-
-    def has_cause(self, call: dict) -> bool:
-        if call["outcome"] == "StepsLost":
-            return all(it["workspace"] in (call["workspace"], call.get("fork")) for it in call["losses"]) or (
-                call["op"] == "warm"
-            )
-        if call["outcome"] in FOR_A_FAULT:
-            return any(fault["kind"] != "nothing" for fault in self.during(call))
-        if is_about_a_name(call):
-            return True  # The rules for names judge it.
-        if call["outcome"] == "CheckpointError":
-            # A fault that holds up a named save or a growth may end it.
-            is_held_up = call["op"] in ("named_save", "grow") and self.has_cause(
-                call | {"outcome": "Unavailable"}
-            )
-            return is_held_up or self.faults.meets(call, self.faults.away) or self.may_be_erased(call)
-        return self.may_be_erased(call, only_stopped=True)
+                    yield call
 
     def names(self, workspace: str) -> None:
         """Follows what each name may stand for, through the calls of the workspace's one keeper."""
@@ -132,9 +144,8 @@ class Checker(Rules):
             meanings[name] = new | old | ({ABSENT} if is_erased else set())
 
     def states(self) -> None:
-        for call in (it for it in self.calls if "mark" in it):
-            rule = "evaluations" if call["op"] == "evaluate" else "whole_states"
-            self.require(rule, len(call["mark"]) == 3 and call["mark"][1] == call["mark"][2], call)
+        for call in (it for it in self.of("evaluate") if "mark" in it):
+            self.require("evaluations", is_whole(call["mark"]), call)
         for call in self.answered("evaluate"):
             self.require("evaluations", call["examples"] == call["rows"], call)
         for call in self.answered("evaluate_in_loop"):

@@ -1,12 +1,15 @@
-"""Holds a record to the promises. It needs no cluster. journal/independent-check.md lists the rules."""
+"""What the calls mean. journal/independent-check.md lists the rules."""
 
 import itertools
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 from judge.checks.blame import Blame
+from judge.checks.course import Commit, Course, losses_after
 from judge.checks.fault_log import FaultLog
-from judge.checks.rules import Rules, passed_the_list
+from judge.checks.model import Model, Outcomes
+from judge.checks.rules import passed_the_list
 from judge.options import Options
 from judge.record import timeline
 from judge.workloads.job import Size
@@ -24,7 +27,7 @@ ALSO = {
 }
 
 
-class Checker(Rules):
+class Meaning(Model):
     def __init__(self, options: Options, calls: list[dict], faults: FaultLog) -> None:
         super().__init__(options, [dict(call) for call in calls], faults)
         self.size = Size.of(options)
@@ -37,40 +40,59 @@ class Checker(Rules):
         self.numbered: dict[int, State] = {0: self.tree.root}
         self.losses: dict[int, dict] = {}
         self.tip = self.tree.root
-
-    def run(self) -> None:
-        self.bounded(self.calls)
-        self.answers()
+        self.has_tip = False
         self.generations()
-        self.errors_have_harms(self.calls)
-        self.losses_have_harms(Blame(self.calls))
-        self.serial()
-        if self.find_tip():
+        self.blame = Blame(self.calls)
+
+    def outcomes(self, call: dict) -> Outcomes:
+        allowed = ANY_CALL | ALSO.get(call["op"], set())
+        allowed -= {"ok", "ResultExpired"} if call.get("poison") else {"StepFailed"}
+        allowed -= set() if call.get("probe") else {"KeyConflict"}
+        return dict.fromkeys(allowed, self.has_a_harm)
+
+    def rollbacks(self) -> Blame:
+        return self.blame
+
+    def replay(self) -> Iterator[tuple[dict, bool]]:
+        """It also gives each call the `state` that it saw or made, if that can be told."""
+        yield from self.run_branches()
+        self.has_tip = self.find_tip()
+        if self.has_tip:
             self.numbers()
             self.history()
-            self.reads()
-            self.applied_only_if_allowed()
+            yield from self.reads()
+
+    def courses(self) -> Iterator[Course]:
+        if not self.has_tip:
+            return
+        commits: dict[State, Commit] = {}
+        placed = (it for it in self.tree.states if it.parent and it.entered is not None)
+        for it in sorted(placed, key=lambda it: it.entered):
+            number, key = self.number_of.get(it), self.keys.get(it.ticket)
+            commits[it] = Commit(number, key, commits.get(it.parent), self.stands(it), it.ticket)
+        seen = {commits[it]: min((call["end"] for call in it.witnesses), default=math.inf) for it in commits}
+        losses = self.last_losses()
+        yield Course(
+            list(commits.values()),
+            [it | {"work": it["ticket"], "commit": commits.get(it.get("state"))} for it in self.of("step")],
+            self.answered("save"),
+            self.answered("restore"),
+            reports=[loss for it in self.calls for loss in it.get("losses", []) + it.get("all", [])],
+            told=lambda step: losses_after(step, losses),
+            was_given_up=self.blame.was_given_up,
+            rules_out=lambda attempt, commit: attempt["poison"] or attempt["start"] >= seen[commit],
+        )
+
+    def run(self) -> None:
+        for call in self.of("intrude"):
+            is_in = call.get("outcome") in ("ok", "StepsLost") or passed_the_list(call)
+            self.require("access", not is_in, "a stranger got in", call)
+        if self.has_tip:
             self.session_order()
-            self.saved()
             self.real_time()
             self.told_of_losses()
             self.losses_are_true()
         self.aware_of_losses()
-
-    def answers(self) -> None:
-        """Every call is answered with something that the documents allow."""
-        for call in self.calls:
-            outcome = call.get("outcome")
-            if call["op"] == "intrude" and (outcome in ("ok", "StepsLost") or passed_the_list(call)):
-                self.flag("access", "a stranger got in", call)
-            elif outcome and outcome not in ANY_CALL | ALSO.get(call["op"], set()):
-                self.flag("errors", "an error that nothing called for", call)
-            elif outcome == "StepFailed" and not call["poison"]:
-                self.flag("errors", "an innocent step was blamed", call)
-            elif outcome == "KeyConflict" and not call["probe"]:
-                self.flag("errors", "a conflict over a key that was never used for other work", call)
-            elif outcome in ("ok", "ResultExpired") and call.get("poison"):
-                self.flag("errors", "a bad step succeeded", call)
 
     def generations(self) -> None:
         """Marks each call with the newest loss that its run knew of, and with what it was `told` anew."""
@@ -85,9 +107,7 @@ class Checker(Rules):
                 begun.add(run)
                 known[run] |= {loss["generation"] for loss in call["all"]}
             for loss in call.get("losses", []) + call.get("all", []):
-                first = self.losses.setdefault(loss["generation"], loss)
-                if first["restored_step"] != loss["restored_step"]:
-                    self.flag("losses", f"two stories of generation {loss['generation']}", call)
+                self.losses.setdefault(loss["generation"], loss)
         # A burst is sent before any of its answers is looked at, and a loss is accepted after them all.
         for _, burst in itertools.groupby(self.of("step"), lambda call: (call["client"], call["burst"])):
             first, *rest = burst
@@ -104,7 +124,7 @@ class Checker(Rules):
             else:
                 call["era"] = max(newest, call["generation"])
 
-    def serial(self) -> None:
+    def run_branches(self) -> Iterator[tuple[dict, bool]]:
         witnesses = [call for call in self.calls if "log" in call]
         depths = {call["step"]: call["log"][0] for call in self.answered("step")} | {0: 0}
         for call in self.answered("history")[-1:]:
@@ -119,10 +139,8 @@ class Checker(Rules):
             while rollbacks and rollbacks[-1] <= call["era"]:
                 self.tree.roll_back(depths.get(self.losses[rollbacks.pop()]["restored_step"], math.inf))
             self.tree.add(call)
-        self.tree.replay(Oracle(self.size), self.keys, self.flag)
-        for call in witnesses:
-            if "state" not in call:
-                self.flag("atomic", "no order of steps leads to the state that it saw", call)
+        yield from self.tree.replay(Oracle(self.size))
+        yield from ((call, False) for call in witnesses if "state" not in call)
 
     def find_tip(self) -> bool:
         closing = [call for call in self.calls if call["client"] == "closing" and call["op"] != "close"]
@@ -136,17 +154,11 @@ class Checker(Rules):
         return state.leads_to(self.tip)
 
     def numbers(self) -> None:
-        """A number names one step for good, a step has one number, and numbers rise along the order."""
         self.number_of: dict[State, int] = {}
         for call in self.answered("step"):
             if state := call.get("state"):
-                if self.numbered.setdefault(call["step"], state) is not state:
-                    self.flag("numbers", "its number was given to another step too", call)
-                if self.number_of.setdefault(state, call["step"]) != call["step"]:
-                    self.flag("numbers", "a retry got another number", call)
-        for state, number in self.number_of.items():
-            if number <= self.number_of.get(state.parent, 0):
-                self.flag("numbers", "its number is not above its predecessor's", state.witnesses[0])
+                self.numbered.setdefault(call["step"], state)
+                self.number_of.setdefault(state, call["step"])
 
     def history(self) -> None:
         call = self.answered("history")[-1]
@@ -157,15 +169,11 @@ class Checker(Rules):
                 return
             self.numbered.setdefault(number, state)
         call["state"] = [self.tree.root, *line][min(len(call["history"]), len(line))]
-        for call in self.of("step", outcome="ResultExpired"):
+        for call in self.of("step", outcome="ResultExpired") + self.answered("save"):
             if state := self.numbered.get(call["step"]):
                 call["state"] = state
-                if state.ticket != call["ticket"]:
-                    self.flag("once", "it was told that it is a step which it is not", call)
-            elif not self.covered(call["step"]):
-                self.flag("once", "it was told that it committed, but did not", call)
 
-    def reads(self) -> None:
+    def reads(self) -> Iterator[tuple[dict, bool]]:
         for call, after in itertools.pairwise(self.calls):
             if "digest" not in call:
                 continue
@@ -175,25 +183,9 @@ class Checker(Rules):
             if len(states) == 1:
                 call["state"] = states[0]
             elif not states and (after.get("outcome") == "ok" and after["client"] == call["client"]):
-                self.flag("atomic", f"{call['variable']} was never like this after any step", call)
+                yield call, False
             else:
                 self.notes["reads that could not be placed"] += 1
-
-    def applied_only_if_allowed(self) -> None:
-        """Each application needs an attempt that was not told "not applied"."""
-        for state in self.tree.states:
-            if not state.parent or state.entered is None:
-                continue
-            attempts = self.attempts.get(state.ticket, [])
-            # A step may commit and be lost before its answer is sent.
-            refusals = NOT_APPLIED | ({"StepsLost"} if self.stands(state) else set())
-            seen = min((call["end"] for call in state.witnesses), default=math.inf)
-            if not any(
-                call.get("outcome") not in refusals and call.get("state", state) is state
-                for call in attempts
-                if call["start"] < seen and not call["poison"]
-            ):
-                self.flag("not applied", f"ticket {state.ticket} was applied all the same", *attempts)
 
     def is_new(self, call: dict) -> bool:
         """Whether no earlier attempt can have applied it."""
@@ -213,18 +205,6 @@ class Checker(Rules):
                     continue
                 if not any(state.leads_to(second["state"]) for state in applied[first["ticket"]]):
                     self.flag("session order", "the second overtook the first", first, second)
-
-    def saved(self) -> None:
-        """What was acknowledged as saved stands at the end, unless someone went back past it on purpose."""
-        blame = Blame(self.calls)
-        for call in self.answered("save"):
-            if state := self.numbered.get(call["step"]):
-                call["state"] = state
-            if not (state and self.stands(state)) and not blame.was_given_up(call):
-                self.flag("saved", "an acknowledged checkpoint was lost", call)
-        for call in self.answered("restore"):
-            if call["losses"][0]["restored_step"] != call["target"]:
-                self.flag("saved", "it went back to another step than the checkpoint's", call)
 
     def real_time(self) -> None:
         """A call sees all that was answered before it began: all of its generation, and all that stands."""
@@ -272,31 +252,19 @@ class Checker(Rules):
                     elif loss["exact"] and named.get(lost["step"]) != lost["key"]:
                         self.flag("losses", "an exact report leaves it out", lost, call)
 
-    def covered(self, number: int) -> bool:
-        return any(
-            number in loss["steps"] if loss["exact"] else number > loss["restored_step"]
-            for loss in self.losses.values()
-        )
+    def last_losses(self) -> list[dict]:
+        return [call for call in self.answered("losses") if call["client"] == "closing"][-1]["all"]
 
     def losses_are_true(self) -> None:
-        """The list at the end has every loss, names every lost step, and names none that stands."""
-        last = [call for call in self.answered("losses") if call["client"] == "closing"][-1]["all"]
+        """The list at the end has every loss, and names no step that stands."""
+        last = self.last_losses()
         for generation in self.losses.keys() - {loss["generation"] for loss in last}:
             self.flag("losses", f"generation {generation} is no longer on record")
-        named = set()
         for loss in last:
-            named |= set(loss["steps"])
             for number, key in zip(loss["steps"], loss["keys"], strict=False):
                 state = self.numbered.get(number)
                 if state and (self.stands(state) or self.keys.get(state.ticket) != key):
                     self.flag("losses", f"generation {loss['generation']} wrongly names ({number}, {key})")
-        vague = [loss for loss in last if not loss["exact"]]
-        for call in self.answered("step"):
-            if "state" not in call or self.stands(call["state"]) or call["step"] in named:
-                continue
-            later = [loss for loss in vague if loss["generation"] > call["generation"]]
-            if not any(call["step"] > loss["restored_step"] for loss in later):
-                self.flag("losses", "it is gone, and no loss accounts for it", call)
 
     def summary(self) -> dict:
         return {
