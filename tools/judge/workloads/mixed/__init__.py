@@ -45,10 +45,10 @@ class Mixed(Workload):
 
     def __init__(self, site: Site) -> None:
         super().__init__(site)
-        options, shape = self.options, SHAPES[self.options.shape]
-        self.allows = Need.OUTAGES | Need.SCRUBS | (Need.ROLLBACKS if options.copies == 1 else Need.NOTHING)
+        options, shape, copies = self.options, SHAPES[self.options.shape], self.options.copies or 1
+        self.allows = Need.OUTAGES | Need.SCRUBS | (Need.ROLLBACKS if copies == 1 else Need.NOTHING)
         store = site.store.direct_url
-        self._team = Team(site.cluster, store, self.folder, site.seed, options.copies, options.placer, shape)
+        self._team = Team(site.cluster, store, self.folder, site.seed, copies, options.placer, shape)
         self._operator, self._closing = Client(self._team, "operator", 0), Client(self._team, "closing", 1)
         cast = [kind for kind in CAST if not (shape.is_tight and kind is Heir)]
         cast += [Hauler] if shape.heavy_kinds else []
