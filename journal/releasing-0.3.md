@@ -51,13 +51,14 @@ Dates that a spreadsheet has turned into numbers stay numbers.
 
 ## What is not yet as planned
 
-- Imports still run in circles in 7 of the 23 crates, where they did in 14. We count the modules at each crate's root, and follow its re-exports, which an earlier count of 11 may not have.
-  The seven are `checkpoint`, `graph`, `planner`, `protocol`, `tensor`, and two whose circles have shrunk:
-  - The coordinator's had 12 modules and has 6. The context holds the state of the other five, and they add their methods to it. To part each one's state from its methods would put every subject in two folders, so we did not.
-  - The ledger's had 21. Ten are left, which are a workspace's state and the parts that it holds and that change it, and there is a pair, `history` and `packed`.
+- Imports still run in circles in some crates. `tests/test_import_circles.py` lists them, and fails on a new one or on one that grows. It found one in `node` that earlier counts had missed.
+  - `protocol` has none now. What its clients' messages share with other modules lies beside them, and no longer inside.
+  - The graph's had 10 modules and has 3. A graph has operations, and the body of a branch or a loop is a graph, so moving code could only hide that.
+  - The coordinator's had 12 and has 5. `cluster` is now plain state, and the methods that it added to the context are in `context`. The context still holds the state of `durability`, `health`, `parcels` and `sharing`, which add their methods to it.
+    To part those too would put each subject in two folders and open its private fields. To nest them in `context` would only hide the circle from the count.
 - `durability` has its four folders and one function that deletes, but did not shrink: it has 4,618 lines. Its reconciler is several machines, and one of them calls that function.
-- The judge has one runner, record and list of faults, but each of its ten workloads has a checker of its own.
+- The judge has [one checker](one-checker.md), but is 350 lines longer for it. Three rules stand once for histories and once for lone writers, and `accounts` and `tickets` keep their own, stricter rules on the order of reads and on reports of losses.
 - One kind of loss is still told by its text: `_fit/start.py` knows a stop of the whole cluster by how the reason begins. Losses are in the log and the store, so a field for that needs new formats.
   PyTorch's generated assertions are known by their text too, and S3's refusals by the code in their body. An operation's error now has its `reason` as a value.
-- A search for runs of six lines that stand twice found no logic that is written twice in the product, only signatures, imports and lists of fields.
+- A search for runs of six lines that stand twice finds 287 pairs, 241 of them by shape alone. Twelve that are alike word for word in the product were read: they are signatures, imports, lists of fields and methods of one line.
 - We found no code that is kept only for old programs. What names 0.2 reads or guards what it stored.
