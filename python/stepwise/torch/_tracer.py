@@ -23,6 +23,7 @@ from stepwise._graph.origin import graph_error
 from stepwise.torch._capture.arguments import Flattener, Spec, bind, rebuild, split_example
 from stepwise.torch._capture.export import Exported, export, for_tracing
 from stepwise.torch._capture.gradients import fused_optimizers
+from stepwise.torch._capture.patches import uncollected
 from stepwise.torch._capture.script import script_state
 from stepwise.torch._capture.state import in_mode
 from stepwise.torch._program import Program, UnsupportedModel
@@ -194,6 +195,7 @@ class Tracer:
         )
         return export(self._module, self.weights, arguments, specs, self._foldable, are_alike)
 
+    @uncollected()
     def _export(self, arguments: Any, specs: list[Spec]) -> Exported:
         exported = self._exported(arguments, specs)
         program, examples = exported.program, self._flat.tensors if arguments == self._arguments else []

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import torch
 from torch.export.graph_signature import InputKind
+from torch.fx.experimental import proxy_tensor
 
 from stepwise.torch._capture.answers import pytorchs_answers
 from stepwise.torch._capture.arguments import Spec, call_module, flatten_results
@@ -31,7 +32,7 @@ from stepwise.torch._capture.gradients import (
 from stepwise.torch._capture.idioms import Idioms, lengths_as_ints, noting_comparisons, plain_attention
 from stepwise.torch._capture.instructions import Instructions
 from stepwise.torch._capture.later_calls import MarkedDraws, Poison, Trace, repeated_draws, unsettled_state
-from stepwise.torch._capture.patches import noting_seeds, quietly, uncollected
+from stepwise.torch._capture.patches import noting_seeds, quietly, replacing, uncollected
 from stepwise.torch._capture.script import given_copies, unoptimized
 from stepwise.torch._capture.selections import SQUEEZED_IN_SCRIPT, SqueezedSelections, Squeezes
 from stepwise.torch._capture.shapes import NotingCalls, TracedCall
@@ -48,6 +49,8 @@ _ALSO_DECOMPOSED = """
     _weight_norm_interface col2im empty_like grid_sampler_2d lerp upsample_bicubic2d upsample_bilinear2d
     upsample_linear1d upsample_nearest1d upsample_nearest2d upsample_nearest3d upsample_trilinear3d
 """
+_MOST_CACHED_INPUTS = 16
+"""PyTorch's exporter does not cache shapes for a module with more inputs than this whose lengths vary."""
 
 
 class Exported(NamedTuple):
@@ -133,7 +136,13 @@ def _trace(
     attributes = Attributes(module)
     forward.files, forward.scripts = attributes.files, attributes.scripts
     try:
-        with keeping_values(attributes.tensors), on_the_processor(module), for_tracing(), plain_attention():
+        with (
+            keeping_values(attributes.tensors),
+            on_the_processor(module),
+            for_tracing(),
+            plain_attention(),
+            _without_bookkeeping(specs),
+        ):
             decomposed = _decomposed(_Flat(module, forward.run), specs, forward.problems)
     finally:
         attributes.restore()
@@ -252,6 +261,22 @@ class _Forward:
             idioms,
         ):
             yield
+
+
+@contextlib.contextmanager
+def _without_bookkeeping(specs: Sequence[Spec]) -> Iterator[None]:
+    """Spares the exporter two kinds of work that take it much algebra for each length that varies.
+
+    Nothing reads the memory format that it notes for each node. Its cache of shapes helps with like layers,
+    but seldom has an answer when each of many features has lengths of its own.
+    """
+    caches = sum(any(spec.varies) for spec in specs) <= _MOST_CACHED_INPUTS
+    describe = functools.partial(proxy_tensor._extract_tensor_metadata, include_contiguity=False)
+    with (
+        replacing(proxy_tensor, "_extract_tensor_metadata", describe),
+        torch._dynamo.config.patch(fake_tensor_cache_enabled=caches),
+    ):
+        yield
 
 
 def _decomposed(flat: _Flat, specs: Sequence[Spec], problems: list[str]) -> torch.export.ExportedProgram:
