@@ -15,6 +15,7 @@ import itertools
 import re
 import sys
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -180,7 +181,8 @@ class Tally:
                 self.counts[form] += len(found)
                 self.first.setdefault(form, (source, found[0].as_py()))
                 if form in ("integer", "long"):
-                    least, most = pc.min_max(found.cast(pa.decimal128(20, 0))).values()
+                    numbers = found.cast(pa.int64() if form == "integer" else pa.decimal128(20, 0))
+                    least, most = pc.min_max(numbers).values()
                     self.least, self.most = (
                         min(self.least, int(least.as_py())),
                         max(self.most, int(most.as_py())),
@@ -233,8 +235,11 @@ class Tally:
         return (pc.replace_substring(bare, ",", ".") if self.options.decimal == "," else bare).cast(wanted)
 
 
-def convert(paths: Sequence[Path], output: Path, options: argparse.Namespace) -> list[str]:
-    """Writes a Parquet file for each path, or none at all. Returns the lines of a summary."""
+def convert(paths: Sequence[Path], output: Path, options: argparse.Namespace, pool: Executor) -> list[str]:
+    """Writes a Parquet file for each path, or none at all. Returns the lines of a summary.
+
+    The `pool` works on a batch's columns at once.
+    """
     is_one_file = output.suffix == ".parquet"
     targets = [output if is_one_file else output / f"{_ENDING.sub('', it.name, 1)}.parquet" for it in paths]
     for target, count in collections.Counter(targets).items():
@@ -245,9 +250,10 @@ def convert(paths: Sequence[Path], output: Path, options: argparse.Namespace) ->
     for name in sorted(set(options.text) - tallies.keys()):
         raise Unclear(f"--text names {name!r}, but the columns are {', '.join(tallies)}")
     for source in sources:
-        for batch in source.batches():
-            for name in (name for name in source.names if name not in options.text):
-                tallies[name].add(source, batch[name])
+        names = [name for name in source.names if name not in options.text]
+        for batch in _read_ahead(source.batches(), pool):
+            for job in [pool.submit(tallies[name].add, source, batch[name]) for name in names]:
+                job.result()
     types = {name: pa.string() if name in options.text else it.settle() for name, it in tallies.items()}
     # A delimiter at the end of each line makes a column with no name and no values.
     empty = {name for source in sources for name in source.unnamed if types[name] == pa.null()}
@@ -257,9 +263,9 @@ def convert(paths: Sequence[Path], output: Path, options: argparse.Namespace) ->
             draft.parent.mkdir(parents=True, exist_ok=True)
             schema = pa.schema({name: types[name] for name in source.names if name not in empty})
             with pq.ParquetWriter(draft, schema, write_page_checksum=True) as writer:
-                for batch in source.batches():
-                    columns = [tallies[name].cast(batch[name], types[name]) for name in schema.names]
-                    writer.write_batch(pa.record_batch(columns, schema))
+                for batch in _read_ahead(source.batches(), pool):
+                    jobs = [pool.submit(tallies[it].cast, batch[it], types[it]) for it in schema.names]
+                    writer.write_batch(pa.record_batch([job.result() for job in jobs], schema))
                     rows += len(batch)
         for draft, target in zip(drafts, targets, strict=True):
             draft.replace(target)
@@ -268,6 +274,14 @@ def convert(paths: Sequence[Path], output: Path, options: argparse.Namespace) ->
             draft.unlink(missing_ok=True)
     described = [f"  {name}: {kind}" for name, kind in types.items() if name not in empty]
     return [f"Wrote {rows:,} rows to {output}", *described]
+
+
+def _read_ahead(batches: Iterator[pa.RecordBatch], pool: Executor) -> Iterator[pa.RecordBatch]:
+    """Parses the next batch while the caller works on this one."""
+    coming = pool.submit(next, batches, None)
+    while (batch := coming.result()) is not None:
+        coming = pool.submit(next, batches, None)
+        yield batch
 
 
 def _open(path: Path, options: argparse.Namespace) -> Source:
@@ -303,7 +317,8 @@ def main(arguments: Sequence[str] | None = None) -> Any:
     options = parser.parse_args(arguments)
     csv.field_size_limit(_BLOCK_BYTES)
     try:
-        print(*convert(options.inputs, options.output, options), sep="\n")
+        with ThreadPoolExecutor(pa.cpu_count()) as pool:
+            print(*convert(options.inputs, options.output, options, pool), sep="\n")
     except UnicodeError as error:
         return f"error: {_undecodable(error)}"
     except (Unclear, OSError, LookupError, ValueError) as error:
