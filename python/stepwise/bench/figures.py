@@ -83,7 +83,8 @@ def speed(record: Record, opened: float) -> dict[str, Any]:
 def _longest_pauses(times: np.ndarray) -> list[list[float]]:
     """When each of the longest gaps between results began, and how long it was, in order of time."""
     gaps = np.diff(times)
-    return [[round(times[at], 1), round(gaps[at], 3)] for at in np.sort(np.argsort(gaps)[-PAUSES_SHOWN:])]
+    longest = np.sort(np.argsort(gaps)[-PAUSES_SHOWN:])
+    return [[round(float(times[at]), 1), round(float(gaps[at]), 3)] for at in longest]
 
 
 def examples_per_second(record: Record, examples: int) -> int | None:
