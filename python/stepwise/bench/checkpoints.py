@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import dataclasses
 import glob
-import mmap
 import statistics
 import time
 from collections.abc import Callable
@@ -18,6 +17,7 @@ from stepwise.bench import disk
 from stepwise.bench.clicks import FEATURES, GraphDraws
 from stepwise.bench.larkspur import EXAMPLES_PER_TOWER, RATE, WIDTH, Ranker
 from stepwise.bench.options import Options
+from stepwise.bench.usage import resident_bytes
 
 ROW_BYTES = 4 * WIDTH
 SMALL_SHARD_MB = 50.0
@@ -105,12 +105,12 @@ def _steps(small: Trainer, large: Trainer, seconds: float) -> dict[str, Any]:
 
 
 def _save_while_training(trainer: Trainer, pids: list[int]) -> dict[str, Any]:
-    before = peak = _resident_bytes(pids)
+    before = peak = resident_bytes(pids)
     began, saving = time.monotonic(), trainer.session.start_save(full=True)
     while not saving.done():
         for step in [trainer.step.submit() for _ in range(16)]:
             step.result()
-        peak = max(peak, _resident_bytes(pids))
+        peak = max(peak, resident_bytes(pids))
     return {
         "resident_gb": before / 1e9,
         "extra_memory_share": (peak - before) / before,
@@ -163,7 +163,3 @@ def _seconds(action: Callable[[], object]) -> float:
     began = time.monotonic()
     action()
     return time.monotonic() - began
-
-
-def _resident_bytes(pids: list[int]) -> int:
-    return sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids) * mmap.PAGESIZE

@@ -18,6 +18,7 @@ from stepwise.bench.irregular import irregular
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.kernels import kernels
 from stepwise.bench.larkspur import gangs, heavy, larkspur, solo
+from stepwise.bench.nightly import nightly
 from stepwise.bench.null import null
 from stepwise.bench.options import Options
 from stepwise.bench.site import Site, open_site
@@ -41,6 +42,7 @@ BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
 STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {
     "checkpoints": checkpoints,
     "bulk": bulk,
+    "nightly": nightly,
     "crowd": crowd,
     "swarm": swarm,
     "executor": executor,

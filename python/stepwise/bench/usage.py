@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import collections
+import mmap
 import os
 from collections.abc import Mapping
 from pathlib import Path
@@ -46,3 +47,8 @@ def _used_by(pid: int) -> Used | None:
         return None
     minor, _, major, _, user, system = map(int, fields[7:13])
     return Used((user + system) / os.sysconf("SC_CLK_TCK"), minor + major)
+
+
+def resident_bytes(pids: list[int]) -> int:
+    """The memory that these processes have resident."""
+    return sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids) * mmap.PAGESIZE
