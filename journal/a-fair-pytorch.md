@@ -54,4 +54,16 @@ Without that cache, on an overloaded box, 100 tables took 18 s of processor and 
 | 36% | 27% | 11% | 10% | About 9% | 3% |
 
 With no garbage collection at all, processor time fell from 11.6 s to 10.0, in one run each. Leaving out `tensor_meta` as well gave 10.7. A load can only put collection off, so we kept neither.
-**The target of 10 s is still missed with 100 tables.** What might meet it is to keep each feature's operations, which have rules already, out of the second trace.
+
+Those single runs had misled us: a host's speed drifts by a third within minutes. So three builds ran *at once*, on three cores that they took in rotation. These are seconds to the first step with 100 tables, with compiled files cached.
+
+| | Six rounds | Three later ones |
+|---|---|---|
+| `20dac9c3` | 8.9, 13.2, 11.4, 11.6, 13.3, 13.6 | 11.3, 12.3, 11.0 |
+| No memory format in `tensor_meta`, and no cache of fake tensors | 7.3, 9.3, 11.0, 9.2, 11.3, 12.2 | |
+| **And no collection until the untraced run has ended** | 8.0, 8.6, 10.4, 8.7, 10.4, 10.4 | 8.7, 8.7, 7.9 |
+| The same with the cache | | 10.2, 8.7, 12.7 |
+
+Without the cache a transformer of 12 layers took 8.8, 11.2 and 10.6 s, against 8.4, 8.9 and 7.8. So it is off only beyond 16 inputs whose lengths vary, a number that was not tuned.
+The target of 10 s is met at the median, and was missed in three runs of nine. The profile is now flat: half is the first trace, a quarter the second and an eighth collection.
+What might gain more is to keep each feature's operations, which have rules already, out of the second trace.

@@ -91,3 +91,14 @@ Programs under `only_new`, often two at once, were killed at random over 24 nigh
 
 **Changed tests.** The look-alike and mended-file tests now show a refusal that leaves the position alone, and then their old outcome. The S3 test compares every variable with a serial run on the same bucket, and leaves out
 only the hashes of paths and times beside local files. The bench's `final_hash` leaves out the same, but its comparison with the serial replay leaves out nothing. The flood's forged dataset is the same. All are as strict.
+
+## Converting on several threads
+
+Of all that `stepwise bench nightly` times, conversion was furthest from its limit. A million rows of seven columns, 70 MB, took about 3 s beyond the start, where pyarrow alone takes 0.8 s with its start.
+Each value is read twice and matched against patterns. Columns now go to a pool of threads, and the next batch is parsed meanwhile. The files are the same, byte for byte.
+These are seconds, in turn, on 3 cores of a busy box. About 1.2 s of each is the start.
+
+| | Before | After |
+|---|---|---|
+| Without quotes | 3.47, 2.92, 4.64 | 2.80, 2.39, 2.79 |
+| With them, which Python's `csv` checks on one thread | 4.01, 4.67, 6.02 | 2.72, 4.35, 4.64 |

@@ -83,3 +83,14 @@ Now the graph says which nodes take slots: those whose ids come from `FindKeys` 
 A gradient that joins slots to other ids [checks those first](bugs/gradient_by_key_and_by_row_skips_one_bad_id.md).
 
 `tests/cluster/test_slots.py` has the cases. `test_rows_under_faults.py` compares tables by key, bags and repeated scatters with a serial run through failed steps, rollbacks, cuts, moves and failovers. It found nothing.
+
+## Bytes a row, measured
+
+The variables come to 20. `stepwise bench nightly` trains a fresh cluster on half as many keys as rows, with `admit_after=2` and `evict_idle`, and reads the resident memory of its four parameter tasks. One run each:
+
+| Rows | Hashed | By key | More |
+|---|---|---|---|
+| 0.78 million | 315.2 | 370.8 | 55.6 |
+| 7.8 million | 151.3 | 173.8 | 22.5 |
+
+So each further row takes 19 bytes more, and about 29 MB is fixed. We did not find out what that is. A first try gave 32, because its steps grew with the table, and it had no hashed table to take their buffers from.
