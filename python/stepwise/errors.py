@@ -140,6 +140,8 @@ class Loss:
     """
     hides_write: bool = field(default=False, repr=False)
     """Whether it is not `exact`, and undid a write that was made while a call of `sw.fit` was unfinished."""
+    after_stop: bool = field(default=False, repr=False)
+    """Whether it is not `exact` only because the whole cluster stopped while steps were running."""
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> Loss:

@@ -35,6 +35,20 @@ pub struct Loss {
     pub hides_write: bool,
 }
 
+/// Why a loss may not list every step that it undid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// The cluster stopped, and no witness can say that the masters' disks lack nothing. Nothing shows that they do.
+    Stopped,
+    /// The masters' log is known to have lost records.
+    LogLost,
+}
+
+impl Doubt {
+    /// The log, the store and messages mark a stop by beginning its reason with this, so it is part of their formats.
+    pub const STOPPED_MARK: &str = "the cluster stopped while steps were running";
+}
+
 /// Lost steps with consecutive numbers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostStretch {
@@ -101,6 +115,13 @@ impl LostSeries {
 }
 
 impl Loss {
+    /// Why it is not exact, if it is not.
+    pub fn doubt(&self) -> Option<Doubt> {
+        let doubt =
+            if self.reason.starts_with(Doubt::STOPPED_MARK) { Doubt::Stopped } else { Doubt::LogLost };
+        (!self.exact).then_some(doubt)
+    }
+
     /// What its steps and its keys to redo will take once they are spelled out, if each takes so much beside its key.
     pub fn listed_bytes(&self, overhead_bytes: usize) -> (usize, usize) {
         let series = || self.packed.iter().flat_map(|stretch| &stretch.series);

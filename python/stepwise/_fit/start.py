@@ -17,9 +17,6 @@ from stepwise._session.step import CompiledStep
 from stepwise.data import Dataset
 from stepwise.errors import InvalidRequest, KeyConflict, Loss, StepsLost
 
-_STOPPED = "the cluster stopped while steps were running"
-"""How the reason begins of a loss that is inexact only because nobody can vouch for the masters' disks."""
-
 
 class Displaced(InvalidRequest):
     """Another session of the run has moved a dataset from where the loop needs it."""
@@ -121,7 +118,7 @@ class Start:
     def _ends_evaluation(self, loss: Loss) -> bool:
         """Whether the cluster was stopped, and the masters' disks show only evaluations since the save."""
         keys = {key for key in loss.keys if not claims.is_claim(key)}
-        return loss.reason.startswith(_STOPPED) and bool(keys) and keys == self._evaluations(keys)
+        return loss.after_stop and bool(keys) and keys == self._evaluations(keys)
 
     def record(self) -> None:
         """Tells the run's later programs that what follows is this loop's. It does not wait."""

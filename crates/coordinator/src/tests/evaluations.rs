@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
+use stepwise_protocol::lost_steps::Doubt;
 use stepwise_tensor::Tensor;
 
 use super::old_disks::{busy, resting};
@@ -29,7 +30,9 @@ fn is_hidden(mut world: World, work: impl FnOnce(&mut World)) -> bool {
     world.resume(old);
     let mut client = world.client("run");
     let Err(Error::StepsLost(losses)) = world.run(&mut client, "probe") else { panic!("no loss was told") };
-    losses.last().unwrap().reason.starts_with(STOPPED)
+    let (loss, is_marked) = losses.last().map(|loss| (loss, loss.reason.starts_with(STOPPED))).unwrap();
+    assert_eq!(loss.doubt() == Some(Doubt::Stopped), is_marked, "stored losses have that mark");
+    is_marked
 }
 
 fn restart_other(world: &mut World, client: &mut Client) {

@@ -10,6 +10,7 @@ use stepwise_ledger::change::{Edit, RollBack};
 use stepwise_ledger::manifest::Serial;
 use stepwise_protocol::client::{Error, Open};
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::lost_steps::Doubt;
 
 use super::Workspace;
 use crate::cluster::faults::{Fault, Suspect};
@@ -248,9 +249,8 @@ impl Workspace {
 
     /// Rolls back because the masters have resumed, and no witness can say that their disks lack nothing.
     fn roll_back_unconfirmed(&mut self, cx: &mut Context) {
-        let reason =
-            "the cluster stopped while steps were running, and the masters' disks may lack the last of them";
-        self.roll_back_blindly(cx, reason);
+        let reason = format!("{}, and the masters' disks may lack the last of them", Doubt::STOPPED_MARK);
+        self.roll_back_blindly(cx, &reason);
     }
 
     /// Rolls back without knowing what is undone, and so past any step number or generation that was seen.

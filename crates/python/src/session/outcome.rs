@@ -11,6 +11,7 @@ use stepwise_client::session::Outcome;
 use stepwise_graph::GraphError;
 use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{Error, Loss, Reply};
+use stepwise_protocol::lost_steps::Doubt;
 use stepwise_tensor::Tensor;
 
 use crate::convert::to_numpy;
@@ -94,6 +95,7 @@ fn records_of(py: Python<'_>, losses: Vec<Loss>) -> PyResult<Bound<'_, PyAny>> {
         let record = plain(py, &loss)?;
         record.set_item("steps", listed)?;
         record.set_item("keys_to_redo", redone)?;
+        record.set_item("after_stop", loss.doubt() == Some(Doubt::Stopped))?;
         records.push(record);
         py.detach(move || drop((steps, to_redo)));
     }
