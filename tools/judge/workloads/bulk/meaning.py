@@ -7,6 +7,7 @@ from functools import cached_property
 import numpy as np
 
 from judge.checks.course import Commit, Course, line
+from judge.checks.loops import loops_outlast_faults
 from judge.checks.model import Model, Outcomes, freely
 from judge.record import is_ok
 
@@ -53,8 +54,7 @@ class Meaning(Model):
         return [it.course() for it in self.workspaces]
 
     def run(self) -> None:
-        for call in self.of("fit"):
-            self.require("loops_outlast_faults", is_ok(call), call)
+        loops_outlast_faults(self)
         for call in self.of("twin"):
             self.require(
                 "loops_are_serial", "states" in call and call["states"][0] == call["states"][1], call

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from judge.checks.diary import Entry
+from judge.checks.loops import loops_outlast_faults
 from judge.checks.model import Model, Outcomes, freely
 from judge.record import is_ok
 
@@ -82,8 +83,7 @@ class Meaning(Model):
         return (diary(self.calls_for(it)) for it in self.of("recipe"))
 
     def run(self) -> None:
-        for call in self.of("fit"):
-            self.require("loops_outlast_faults", is_ok(call), call)
+        loops_outlast_faults(self)
         for call in self.of("batch"):
             self.require("each_batch_once", call["index"] == call["count"], call)
         for *_, last in map(self.calls_for, self.of("recipe")):
