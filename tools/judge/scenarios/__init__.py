@@ -4,6 +4,7 @@ Each starts its own cluster. In most, `chains` and any other workloads of the ru
 """
 
 from . import (
+    aborts,
     catalog,
     cores,
     datasets,
@@ -13,6 +14,7 @@ from . import (
     hosts,
     imported,
     large_models,
+    late_files,
     long_work,
     loops,
     meaning,
@@ -25,6 +27,7 @@ from . import (
 )
 
 MODULES = (
+    aborts,
     catalog,
     cores,
     datasets,
@@ -34,6 +37,7 @@ MODULES = (
     hosts,
     imported,
     large_models,
+    late_files,
     long_work,
     loops,
     meaning,
