@@ -26,7 +26,7 @@ pub(crate) fn may_be_repeated(call: &StoreCall) -> bool {
         StoreCall::Create(path, _) => !path.starts_with(FENCES),
         StoreCall::Get(_)
         | StoreCall::List(_)
-        | StoreCall::Job(StoreJob::Find(_) | StoreJob::Compare(..) | StoreJob::WriteIndex(..)) => true,
+        | StoreCall::Job(StoreJob::Compare(_) | StoreJob::WriteIndex(..)) => true,
         _ => false,
     }
 }

@@ -29,6 +29,7 @@ mod health;
 mod io;
 mod late_calls;
 mod monitoring;
+mod needs;
 mod outbox;
 mod parcels;
 mod planner;
@@ -55,7 +56,6 @@ use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
 use stepwise_protocol::client::Subject;
 use stepwise_protocol::{ClusterId, StoreIdentity, WorkspaceId, without_file_names};
-pub use store_jobs::{Comparison, StoreJob};
 
 use self::cluster::members::Machine;
 use self::connections::client::{Binding, Client};
@@ -63,7 +63,7 @@ use self::context::Context;
 use self::durability::ClusterDurability;
 use self::outbox::Caller;
 use self::shards::HomeFinder;
-pub use self::store_jobs::{StoreCall, StoreOutput};
+pub use self::store_jobs::{StoreCall, StoreJob, StoreOutput};
 use self::workspace::Workspace;
 
 /// How often a coordinator wants an [`Input::Tick`].

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 /// From the bottom up. A module may use those of its own layer and of the layers before it.
 const LAYERS: &[&[&str]] = &[
-    &["TICK", "store_jobs"],
+    &["TICK", "needs"],
+    &["store_jobs"],
     &["planner"],
     &["io"],
     &["late_calls", "outbox", "settings"],

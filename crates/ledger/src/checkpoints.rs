@@ -93,6 +93,17 @@ impl Metadata {
         parts.filter(move |(_, part)| seen.insert(part.path.as_str()))
     }
 
+    /// The parts of the first values of the variables that exist.
+    pub fn first_value_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
+        let values = self.catalog.iter().map(|(&id, entry)| (id, &entry.declaration.first_value));
+        values.flat_map(|(id, parts)| parts.iter().flatten().map(move |part| (id, part)))
+    }
+
+    /// The [`Self::needed_parts`] and then the [`Self::first_value_parts`]. Some may be among both.
+    pub fn all_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
+        self.needed_parts().chain(self.first_value_parts())
+    }
+
     /// The parts of the first values of the variables that the base checkpoint lacks. A rollback would load those.
     pub fn unsaved_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
         let unsaved = self.catalog.iter().filter(|(id, _)| !self.is_saved(**id));

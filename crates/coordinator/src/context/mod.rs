@@ -36,6 +36,7 @@ use crate::durability::{Audit, Fence, Gate, Leases};
 use crate::health::Health;
 use crate::io::{Effect, StoreCallId};
 use crate::late_calls::may_be_repeated;
+use crate::needs::Needs;
 use crate::outbox::Outbox;
 use crate::parcels::Parcels;
 use crate::settings::{Leadership, Settings};
@@ -43,7 +44,7 @@ use crate::sharing::lone_turn::LoneTurn;
 use crate::sharing::precedence::Precedence;
 use crate::sharing::tenants::Tenants;
 use crate::sharing::upkeep::Upkeep;
-use crate::store_jobs::StoreCall;
+use crate::store_jobs::{StoreCall, StoreJob};
 
 #[derive(Debug)]
 pub(super) struct Context {
@@ -264,6 +265,16 @@ impl Context {
             self.late_calls.watch(id, call, self.now);
         }
         id
+    }
+
+    /// Lists what is needed to tell whether the store has these files. The answer is a [`Comparison`](crate::needs::Comparison).
+    pub fn compare_with_store(
+        &mut self,
+        workspace: WorkspaceId,
+        needs: Needs,
+        is_small: bool,
+    ) -> StoreCallId {
+        self.read_store(Some(workspace), StoreCall::Job(StoreJob::Compare(Arc::new(needs))), is_small)
     }
 
     /// Creates an object whose name nobody else can have. That too is done again if it is small and late.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::format::{Indexes, encode_history, encode_manifest_with};
-use stepwise_ledger::manifest::{self, Archive, ManifestName, RESERVED_STEPS, Serial};
+use stepwise_ledger::manifest::{self, Archive, RESERVED_STEPS, Serial};
 use stepwise_ledger::part_lists::PartList;
 use stepwise_ledger::saving::Repair;
 use stepwise_ledger::workspace::{Activity, WorkspaceState};
@@ -12,8 +12,8 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{StepNumber, WorkspaceId};
 
 use super::fence::FencedWrite;
-use super::garbage::sweep::Garbage;
-use super::reconcile::inspection::{Candidate, Inspector, Setback};
+use super::garbage::collector::{Collector, Unrecorded};
+use super::reconcile::inspection::{Candidate, Inspector, Republish};
 use super::replies::gate::{self, Awaited};
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
@@ -26,9 +26,6 @@ use crate::wait::{BULK_BYTES, UNREPORTED};
 const GATHER: Duration = Duration::from_secs(1);
 /// While steps commit there is a manifest this often, by which a log that has been rewound can be told.
 const HEARTBEAT: Duration = Duration::from_secs(10);
-/// A sweep goes through every part that is kept, so the next waits this long for each thousand of them. Sweeping then
-/// takes a fixed share of the leader's time, however large the workspace.
-const SWEEP_PAUSE: Duration = Duration::from_secs(2);
 /// The stretches of history in one file.
 const STRETCHES_A_FILE: usize = 16;
 /// Each save adds a file of history. The newest are merged once this many span no more than [`MERGED_STEPS`], so that the
@@ -42,36 +39,19 @@ pub(super) struct Publisher {
     id: WorkspaceId,
     /// Whether the metadata has changed since the last manifest was begun.
     has_changed: bool,
-    /// Whether there may be parts that nothing needs.
-    has_garbage: bool,
-    /// When that may next be swept, and whether a manifest has come too soon for it.
-    sweep_at: Duration,
-    is_sweep_owed: bool,
-    /// Whether there may be files of history that nothing needs.
-    has_old_history: bool,
     /// Only those of this term are used, so they are all of the store's present life, and the log need not know of them.
     indexes: Indexes,
     /// Whether one has been written since the last manifest was begun. A second must not put the next off.
     has_indexed: bool,
     writing: Option<Writing>,
     inspector: Inspector,
+    collector: Collector,
     begun_at: Duration,
     retry_at: Duration,
     /// When the store last answered a request for a manifest or its history, unless one has failed since.
     answered_at: Option<Duration>,
     /// When a long history was last being written, unless a request has failed since.
     long_history_at: Option<Duration>,
-}
-
-/// What is being written to the store and is not in the metadata yet, so that a sweep must spare it.
-#[derive(Debug)]
-pub struct Unrecorded {
-    /// The serial number of the oldest save that is under way.
-    pub save: Option<Serial>,
-    /// The paths of the first values that the leader itself is writing.
-    pub inline: Vec<String>,
-    /// The serial numbers of the imports that are under way.
-    pub imports: Vec<Serial>,
 }
 
 #[derive(Debug)]
@@ -89,7 +69,7 @@ enum Writing {
         write: FencedWrite,
         /// What to record once it counts.
         published: Box<Edit>,
-        candidate: Box<Candidate>,
+        candidate: Candidate,
     },
 }
 
@@ -100,10 +80,7 @@ impl Publisher {
         Self {
             id,
             has_changed: true,
-            has_garbage: true,
-            sweep_at: Duration::ZERO,
-            is_sweep_owed: false,
-            has_old_history: true,
+            collector: Collector::new(id),
             indexes: Indexes::default(),
             has_indexed: false,
             writing,
@@ -128,7 +105,7 @@ impl Publisher {
     }
 
     pub fn note_garbage(&mut self) {
-        self.has_garbage = true;
+        self.collector.note_old_parts();
     }
 
     /// Whether a manifest of this term has been shown to be whole in the store, and nothing has been found missing since.
@@ -143,56 +120,31 @@ impl Publisher {
         // Every audit reports the loss until there is a new manifest, and must not start the rewriting over.
         if state.metadata.archives.first().is_some_and(|first| Some(first.serial) < state.last_published) {
             let first = state.metadata.history_paths().swap_remove(0);
-            self.rewrite_history(cx, &first);
+            self.rewrite_record(cx, &first);
         }
-        self.inspector.note_gone_back(cx);
-        self.keep_garbage();
+        self.inspector.note_gone_back(cx, &mut self.collector);
         self.has_changed = true;
-    }
-
-    /// Leaves all garbage for a later manifest, since a checkpoint that is salvaged may need some of it.
-    fn keep_garbage(&mut self) {
-        if let Some(Writing::Manifest { candidate, .. }) = &mut self.writing {
-            candidate.garbage.clear();
-        }
-        self.has_garbage = true;
-        self.has_old_history = true;
-    }
-
-    fn follow_setback(&mut self, cx: &mut Context, setback: Setback) {
-        let Setback { missing_history, needs_manifest } = setback;
-        self.keep_garbage();
-        self.has_changed |= needs_manifest;
-        for path in missing_history {
-            self.rewrite_history(cx, &path);
-        }
     }
 
     pub fn index_paths(&self, cx: &Context) -> Vec<String> {
-        self.indexes
-            .serials()
-            .into_iter()
-            .map(|serial| manifest::index_path(&cx.metadata(self.id).folder, serial))
-            .collect()
+        let folder = &cx.metadata(self.id).folder;
+        self.indexes.serials().into_iter().map(|serial| manifest::index_path(folder, serial)).collect()
     }
 
-    /// Writes the indexes again, or the history from this file on, before any further manifest. False if the file is no longer needed.
-    pub fn rewrite_history(&mut self, cx: &mut Context, path: &str) -> bool {
+    /// Writes the indexes again, or the history from this file on, before any further manifest, if the file is still needed.
+    pub fn rewrite_record(&mut self, cx: &mut Context, path: &str) {
         if self.index_paths(cx).iter().any(|it| it == path) {
             tracing::warn!(path, "an index is missing or damaged, and will be written again");
-            (self.indexes, self.has_changed, self.has_old_history) = (Indexes::default(), true, true);
-            self.has_indexed = false;
-            return true;
+            (self.indexes, self.has_indexed) = (Indexes::default(), false);
+        } else if let Some(intact) = cx.metadata(self.id).history_paths().iter().position(|it| it == path) {
+            tracing::warn!(path, "a file of history is missing or damaged, and will be written again");
+            self.writing.take_if(|writing| matches!(writing, Writing::History { .. }));
+            cx.edit(self.id, Edit::Unarchived(intact));
+        } else {
+            return;
         }
-        let Some(intact) = cx.metadata(self.id).history_paths().iter().position(|it| it == path) else {
-            return false;
-        };
-        tracing::warn!(path, "a file of history is missing or damaged, and will be written again");
-        self.writing.take_if(|writing| matches!(writing, Writing::History { .. }));
         self.has_changed = true;
-        self.has_old_history = true;
-        cx.edit(self.id, Edit::Unarchived(intact));
-        true
+        self.collector.note_old_records();
     }
 
     /// Begins the next write, if a manifest is due or `is_wanted` at once.
@@ -221,8 +173,12 @@ impl Publisher {
     }
 
     pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
-        if let Some(setback) = self.inspector.on_answer(cx, call, answer) {
-            self.follow_setback(cx, setback);
+        self.collector.on_answer(cx, call, answer);
+        if let Some(Republish { missing_records }) =
+            self.inspector.on_answer(cx, &mut self.collector, call, answer)
+        {
+            self.has_changed = true;
+            missing_records.iter().for_each(|path| self.rewrite_record(cx, path));
         }
         let progress = match &mut self.writing {
             // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
@@ -252,7 +208,9 @@ impl Publisher {
                     self.long_history_at = Some(cx.now);
                     cx.gate.note_history_moved(self.id, cx.now);
                 }
-                self.has_old_history |= kept < cx.metadata(self.id).archives.len();
+                if kept < cx.metadata(self.id).archives.len() {
+                    self.collector.note_old_records();
+                }
                 cx.edit(self.id, Edit::Archived(kept, archive));
             }
             (Progress::Done, Some(Writing::Index(_, serial, lists))) => {
@@ -263,12 +221,12 @@ impl Publisher {
                 cx.edit(self.id, *published);
                 cx.gate.release_stored(&Awaited::Workspace(self.id), write.name().serial, &mut cx.out);
                 // Rule: a leader deletes only once a manifest of its own counts.
-                self.inspector.enqueue(*candidate);
+                self.inspector.enqueue(candidate);
             }
             _ => {
                 self.has_changed = true;
-                self.has_garbage = true;
-                self.has_old_history = true;
+                self.collector.note_old_parts();
+                self.collector.note_old_records();
                 self.long_history_at = None;
                 self.retry_at = cx.now + STORE_RETRY;
                 gate::store::give_up_on_write(cx, self.id);
@@ -285,7 +243,7 @@ impl Publisher {
             || matches!(state.activity, Activity::Waking(_))
             || unused_numbers < RESERVED_STEPS / 2
             || (self.has_changed && (age >= GATHER || is_first_after_backup))
-            || (self.is_sweep_owed && cx.now >= self.sweep_at && age >= GATHER)
+            || (self.collector.wants_manifest(cx.now) && age >= GATHER)
             || (has_run && age >= HEARTBEAT)
     }
 
@@ -318,7 +276,9 @@ impl Publisher {
     fn write_index(&mut self, cx: &mut Context) -> Option<Writing> {
         let before = self.indexes.serials();
         let lists = self.indexes.follow(cx.metadata(self.id));
-        self.has_old_history |= before != self.indexes.serials();
+        if before != self.indexes.serials() {
+            self.collector.note_old_records();
+        }
         let count: usize = lists.iter().map(|list| list.parts().len()).sum();
         Probe::IndexWritten.hit_if(count > cx.settings.most_inline_parts && !self.has_indexed).then(|| {
             cx.edit(self.id, Edit::Serial);
@@ -334,35 +294,15 @@ impl Publisher {
 
     fn write_manifest(&mut self, cx: &mut Context, unrecorded: impl FnOnce() -> Unrecorded) -> Writing {
         cx.edit(self.id, Edit::Serial);
-        let WorkspaceState { metadata, change_count, uploads, published, .. } = cx.state(self.id);
+        let WorkspaceState { metadata, change_count, published, .. } = cx.state(self.id);
         let (serial, reserved) = (metadata.serial, StepNumber(metadata.committed.0 + RESERVED_STEPS));
-        let name = ManifestName { stem: manifest::stem_of_name(&metadata.name), serial, is_tombstone: false };
-        let mut garbage = Vec::new();
-        self.is_sweep_owed = self.has_garbage && cx.now < self.sweep_at;
-        if !self.is_sweep_owed && std::mem::take(&mut self.has_garbage) {
-            let Unrecorded { save, inline, imports } = unrecorded();
-            let being_written = uploads.values().map(|upload| upload.serial).chain(imports).collect();
-            let unneeded = [
-                Garbage::parts(metadata, save, &cx.settings),
-                Garbage::first_values(metadata, inline, being_written),
-            ];
-            self.sweep_at = cx.now + SWEEP_PAUSE * (unneeded.iter().map(Garbage::spared).sum::<u32>() / 1000);
-            garbage.extend(unneeded.map(|garbage| garbage.sparing(cx.leases.paths_in(&metadata.folder))));
-        }
-        garbage.extend(
-            std::mem::take(&mut self.has_old_history)
-                .then(|| Garbage::history(metadata).sparing(self.index_paths(cx).iter())),
-        );
         (self.has_changed, self.has_indexed) = (false, false);
         self.begun_at = cx.now;
         // After a start from the disks there is none, since a record that they forgot may have had the last one deleted.
         let replaced = published.filter(|&serial| cx.ledger.lives.must_have(serial));
-        let candidate = Box::new(Candidate {
-            metadata: metadata.clone(),
-            indexes: self.indexes.serials(),
-            replaced,
-            garbage,
-        });
+        let candidate =
+            Candidate { metadata: metadata.clone().into(), indexes: self.indexes.serials(), replaced };
+        self.collector.settle(cx, &candidate.metadata, || candidate.records_after(None), unrecorded);
         let published = Edit::Published {
             serial,
             generation: metadata.generation(),
@@ -370,7 +310,7 @@ impl Publisher {
             change_count: *change_count,
         };
         let bytes = encode_manifest_with(metadata, reserved, &self.indexes);
-        let write = FencedWrite::start(cx, Some(self.id), name, bytes);
+        let write = FencedWrite::start(cx, Some(self.id), candidate.name(), bytes);
         Writing::Manifest { write, published: Box::new(published), candidate }
     }
 }

@@ -15,7 +15,8 @@ use stepwise_protocol::Generation;
 use stepwise_protocol::client::{Open, Reply};
 use stepwise_protocol::{ChangeCount, StepNumber, WorkspaceId};
 
-use super::publisher::{Publisher, Unrecorded, is_generation_published};
+use super::garbage::collector::Unrecorded;
+use super::publisher::{Publisher, is_generation_published};
 use super::replies::gate::{
     Awaited, {self},
 };
@@ -74,9 +75,9 @@ impl WorkspaceDurability {
         self.publisher.note_garbage();
     }
 
-    /// Follows the loss of a file of history. Says whether that file was still needed.
-    pub fn rewrite_history(&mut self, cx: &mut Context, path: &str) -> bool {
-        self.publisher.rewrite_history(cx, path)
+    /// Follows the loss of a file of history or an index.
+    pub fn rewrite_record(&mut self, cx: &mut Context, path: &str) {
+        self.publisher.rewrite_record(cx, path);
     }
 
     /// The files of history and the indexes that its manifests name.

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::saving::SavingEdit;
-use stepwise_ledger::workspace::{Metadata, WorkspaceState};
+use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::control::Chore;
 use stepwise_protocol::{ChoreId, Part, VariableId, WorkspaceId};
 
 use super::scrub::reader;
 use crate::context::Context;
-use crate::durability::{Listing, STORE_RETRY};
+use crate::durability::{STORE_RETRY, record_comparison};
 use crate::io::StoreCallId;
+use crate::needs::Needs;
 use crate::store_jobs::StoreOutput;
 
 /// How many of a checkpoint's damaged parts are read again at once, before it is restored or named.
@@ -35,13 +36,8 @@ pub(super) struct CheckpointCheck {
 #[derive(Debug)]
 enum Stage {
     DueAt(Duration),
-    /// With the workspace as it was when the listing began.
-    Listing(StoreCallId, Box<Metadata>),
-    Reading {
-        unread: Vec<(VariableId, Part)>,
-        chores: BTreeMap<ChoreId, String>,
-        intact: Vec<String>,
-    },
+    Listing(StoreCallId),
+    Reading { unread: Vec<(VariableId, Part)>, chores: BTreeMap<ChoreId, String>, intact: Vec<String> },
     Ended(Result<(), Error>),
 }
 
@@ -63,9 +59,9 @@ impl CheckpointCheck {
         let id = self.workspace;
         match &mut self.stage {
             Stage::DueAt(at) if *at <= cx.now => {
-                let metadata = Box::new(cx.metadata(id).clone());
+                let needs = Needs::of_workspace(cx.metadata(id).clone().into(), Vec::new());
                 self.stage = match cx.check_store_has_not_gone_back() {
-                    Ok(()) => Stage::Listing(cx.store(Some(id), Listing::call_for(cx, &metadata)), metadata),
+                    Ok(()) => Stage::Listing(cx.compare_with_store(id, needs, false)),
                     refusal => Stage::Ended(refusal),
                 };
             }
@@ -92,23 +88,20 @@ impl CheckpointCheck {
     }
 
     pub fn awaits_store(&self, call: StoreCallId) -> bool {
-        matches!(self.stage, Stage::Listing(awaited, _) if awaited == call)
+        matches!(self.stage, Stage::Listing(awaited) if awaited == call)
     }
 
     pub fn on_store_answer(&mut self, cx: &mut Context, answer: Result<StoreOutput, String>) {
-        let Stage::Listing(_, metadata) = &self.stage else { unreachable!("it awaits no other call") };
         self.stage = match answer {
-            Ok(listed) => {
-                let mut listing = Listing::default();
-                listing.extend(&listed);
-                listing.record(cx, self.workspace, metadata);
+            Ok(StoreOutput::Compared(comparison)) => {
+                record_comparison(cx, self.workspace, &comparison);
                 let unread = parts_to_read(cx.state(self.workspace), &self.checkpoint);
                 Stage::Reading { unread, chores: BTreeMap::new(), intact: Vec::new() }
             }
-            Err(_) if cx.now - self.moved_at >= cx.settings.patience => {
+            _ if cx.now - self.moved_at >= cx.settings.patience => {
                 Stage::Ended(Err(Error::Unavailable(cx.store_trouble())))
             }
-            Err(_) => Stage::DueAt(cx.now + STORE_RETRY),
+            _ => Stage::DueAt(cx.now + STORE_RETRY),
         };
         self.advance(cx);
     }

@@ -206,7 +206,7 @@ impl Snapshots {
         } else if self.saves.awaits_store(call) {
             self.saves.heard_from_store(outcome, cx.now);
         } else if let Some(path) = self.scrubber.heard_from_store(call, outcome, cx.now) {
-            durability.rewrite_history(cx, &path);
+            durability.rewrite_record(cx, &path);
         }
     }
 

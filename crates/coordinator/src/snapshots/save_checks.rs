@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashSet;
 use stepwise_ledger::catalog::SavedState;
-use stepwise_ledger::manifest::{data_of, history_of, parts_of_save};
+use stepwise_ledger::manifest::data_of;
+use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_protocol::WorkspaceId;
-use stepwise_protocol::client::{DamagedPart, Error};
+use stepwise_protocol::client::Error;
 
 use super::keeps;
-use super::save_queue::Listing;
 use crate::context::Context;
-use crate::durability::{WorkspaceDurability, record_damaged_parts};
+use crate::durability::{WorkspaceDurability, record_missing_parts};
+use crate::io::StoreCallId;
 use crate::late_calls::is_small_folder;
-use crate::store_jobs::{Needs, StoreCall, StoreJob};
+use crate::needs::{Comparison, Needs, Parts};
 
 /// Asks the store whether it has what a checkpoint needs. `written` has only its own layers.
 ///
@@ -23,24 +23,19 @@ pub(super) fn look_for_needs(
     id: WorkspaceId,
     durability: &WorkspaceDurability,
     written: &Arc<SavedState>,
-) -> Listing {
-    let (metadata, settings) = (cx.metadata(id), &cx.settings);
+) -> StoreCallId {
+    let metadata = cx.metadata(id);
     let layers = written.variables.values().flat_map(|saved| saved.layers.iter());
     let own_parts: usize = layers.map(|layer| layer.parts.len()).sum();
-    let needs = Arc::new(Needs {
-        written: written.clone(),
-        base: metadata.base().cloned(),
-        records: durability.record_paths(cx),
-    });
-    let call = match metadata.part_count() + own_parts > settings.most_inline_parts {
-        true => StoreCall::Job(StoreJob::Find(needs.clone())),
-        false => StoreCall::List(data_of(&metadata.folder)),
+    let needs = Needs {
+        folders: vec![data_of(&metadata.folder)],
+        parts: Parts::OfSave { written: written.clone(), base: metadata.base().cloned() },
+        files: durability.record_paths(cx),
     };
-    let is_small = is_small_folder(metadata, own_parts);
-    Listing::Asked(cx.read_store(Some(id), call, is_small), needs)
+    cx.compare_with_store(id, needs, is_small_folder(metadata, own_parts))
 }
 
-/// Says why a checkpoint could not be restored from a store that lacks these paths, and notes any part that the next try must do without.
+/// Says why a checkpoint could not be restored, and notes any part that the next try must do without.
 ///
 /// Rule: a save is acknowledged only if the store has all that it builds on.
 pub(super) fn find_flaw(
@@ -48,39 +43,19 @@ pub(super) fn find_flaw(
     id: WorkspaceId,
     durability: &mut WorkspaceDurability,
     written: &SavedState,
-    missing: &[String],
+    comparison: &Comparison,
 ) -> Option<String> {
-    let history = history_of(&cx.metadata(id).folder);
-    for path in missing.iter().filter(|path| path.starts_with(&history)) {
-        durability.rewrite_history(cx, path);
+    comparison.missing_files.iter().for_each(|path| durability.rewrite_record(cx, path));
+    record_missing_parts(cx, id, comparison);
+    if let Some(path) = comparison.missing_parts.last() {
+        let file = cx.ledger.file_of(path);
+        return Some(format!(
+            "the part {file} is not in the checkpoint store. Every machine must see the same store"
+        ));
     }
-    let (state, missing) = (cx.state(id), FxHashSet::from_iter(missing));
-    if missing.is_empty() && state.saving.damaged().is_empty() {
-        return None;
-    }
-    let own_folder = parts_of_save(&state.metadata.folder, written.serial);
-    let whole = written.stacked_on(state.metadata.base());
-    let (mut flaw, mut older) = (None, Vec::new());
-    for (variable, part) in whole.needed_parts() {
-        if let Some(damaged) = state.saving.damaged().get(&part.path) {
-            flaw = Some(damaged.reason.clone());
-        } else if missing.contains(&part.path) {
-            let reason = format!(
-                "the part {} is not in the checkpoint store. Every machine must see the same store",
-                cx.ledger.file_of(&part.path)
-            );
-            flaw = Some(reason.clone());
-            older.extend((!part.path.starts_with(&own_folder)).then(|| DamagedPart {
-                path: part.path.clone(),
-                variable: whole.variables[&variable].declaration.variable.name.clone(),
-                rows: part.span.clone(),
-                reason,
-                is_missing: true,
-            }));
-        }
-    }
-    record_damaged_parts(cx, id, &older);
-    flaw
+    let WorkspaceState { metadata, saving, .. } = cx.state(id);
+    let whole = (!saving.damaged().is_empty()).then(|| written.stacked_on(metadata.base()))?;
+    whole.needed_parts().find_map(|(_, part)| Some(saving.damaged().get(&part.path)?.reason.clone()))
 }
 
 /// Rule: a save is acknowledged only if its manifest could be read back, and taken into a new log.

@@ -18,8 +18,9 @@ use super::chore_batches::ChoreBatchId;
 use super::keeps::Keeping;
 use super::store_watch::StoreWatch;
 use crate::io::StoreCallId;
+use crate::needs::Comparison;
 use crate::outbox::Caller;
-use crate::store_jobs::{Needs, StoreOutput};
+use crate::store_jobs::StoreOutput;
 use crate::wait::Patience;
 
 /// Once a save has waited this long for those ahead of it, one checkpoint serves it and all those behind it.
@@ -92,9 +93,8 @@ pub(super) enum Stage {
 #[derive(Debug)]
 pub(super) enum Listing {
     Due,
-    Asked(StoreCallId, Arc<Needs>),
-    /// With the paths that are missing.
-    Heard(Vec<String>),
+    Asked(StoreCallId),
+    Heard(Arc<Comparison>),
     /// That of a save ahead of it will do.
     Shared,
 }
@@ -230,21 +230,17 @@ impl Saves {
     }
 
     pub fn awaits_store(&self, call: StoreCallId) -> bool {
-        matches!(self.queue.front(), Some(Save { stage: Stage::Checking(_, Listing::Asked(asked, _)), .. }) if *asked == call)
+        matches!(self.queue.front(), Some(Save { stage: Stage::Checking(_, Listing::Asked(asked)), .. }) if *asked == call)
     }
 
     pub fn heard_from_store(&mut self, outcome: Result<StoreOutput, String>, now: Duration) {
         let Some(Save { stage: Stage::Checking(_, listing), .. }) = self.queue.front_mut() else { return };
-        let Listing::Asked(_, needs) = &*listing else { return };
         *listing = match outcome {
-            Ok(answer) => {
+            Ok(StoreOutput::Compared(comparison)) => {
                 self.store.note_success(0, now);
-                Listing::Heard(match answer {
-                    StoreOutput::Listed(paths) => needs.missing_from(&paths),
-                    StoreOutput::Missing(paths) => paths,
-                    other => unreachable!("a listing gave {other:?}"),
-                })
+                Listing::Heard(comparison)
             }
+            Ok(other) => unreachable!("a comparison gave {other:?}"),
             Err(why) => {
                 self.store.note_failure(why, now);
                 Listing::Due

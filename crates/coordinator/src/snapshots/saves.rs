@@ -285,7 +285,7 @@ impl Snapshots {
                 }
                 Stage::Checking(written, listing @ Listing::Due) if self.saves.store.may_retry(cx.now) => {
                     save.audit = cx.audit.request();
-                    *listing = save_checks::look_for_needs(cx, self.id, durability, written);
+                    *listing = Listing::Asked(save_checks::look_for_needs(cx, self.id, durability, written));
                     self.saves.note_check_asked();
                     return None;
                 }
@@ -298,8 +298,8 @@ impl Snapshots {
                 }
                 Stage::Checking(written, listing) => {
                     let written = written.clone();
-                    let heard = if let Listing::Heard(missing) = listing {
-                        Some(std::mem::take(missing))
+                    let heard = if let Listing::Heard(comparison) = listing {
+                        Some(comparison.clone())
                     } else {
                         None
                     };
@@ -311,7 +311,7 @@ impl Snapshots {
                         self.id,
                         durability,
                         &written,
-                        heard.as_deref().unwrap_or_default(),
+                        &heard.clone().unwrap_or_default(),
                     ) {
                         None => match self.check_checkpoint(cx, durability, &written) {
                             Ok(()) if heard.is_some() => {

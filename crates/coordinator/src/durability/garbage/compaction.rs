@@ -20,9 +20,6 @@ use crate::durability::{Progress, STORE_RETRY, StoreResult};
 use crate::io::StoreCallId;
 use crate::store_jobs::{StoreCall, StoreOutput};
 
-/// The most tombstones that one call to the store deletes, so that it ends well within its time.
-const DELETIONS_A_CALL: usize = 1000;
-
 #[derive(Debug, Default)]
 pub(in crate::durability) struct Compaction {
     /// How many tombstones could be deleted, as far as this leader knows.
@@ -39,8 +36,7 @@ pub(in crate::durability) struct Compaction {
 enum Stage {
     Write(FencedWrite),
     List(StoreCallId, Serial),
-    /// With the paths that later calls are to delete.
-    Delete(StoreCallId, Vec<String>),
+    Delete(StoreCallId),
 }
 
 impl Compaction {
@@ -92,9 +88,9 @@ impl Compaction {
             },
             (Stage::List(_, serial), Ok(StoreOutput::Listed(paths))) => {
                 Probe::TombstonesCompacted.hit();
-                delete_some(cx, self.superseded(paths, serial))
+                let paths = self.superseded(paths, serial);
+                (!paths.is_empty()).then(|| Stage::Delete(super::delete(cx, None, paths)))
             }
-            (Stage::Delete(_, rest), Ok(_)) => delete_some(cx, rest),
             _ => None,
         };
     }
@@ -116,7 +112,7 @@ impl Stage {
     fn awaits(&self, call: StoreCallId) -> bool {
         match self {
             Self::Write(write) => write.awaits(call),
-            Self::List(awaited, _) | Self::Delete(awaited, _) => *awaited == call,
+            Self::List(awaited, _) | Self::Delete(awaited) => *awaited == call,
         }
     }
 }
@@ -151,9 +147,4 @@ fn lone_tombstones(names: &[ManifestName]) -> impl Iterator<Item = &ManifestName
     let mut counts = BTreeMap::<&str, usize>::new();
     names.iter().for_each(|name| *counts.entry(&name.stem).or_default() += 1);
     names.iter().filter(move |name| name.is_tombstone && counts[name.stem.as_str()] == 1)
-}
-
-fn delete_some(cx: &mut Context, mut paths: Vec<String>) -> Option<Stage> {
-    let some = paths.split_off(paths.len().saturating_sub(DELETIONS_A_CALL));
-    (!some.is_empty()).then(|| Stage::Delete(super::delete(cx, None, some), paths))
 }

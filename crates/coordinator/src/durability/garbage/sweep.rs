@@ -1,19 +1,16 @@
 //! Deletes what a manifest has made obsolete.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rustc_hash::FxHashSet;
 use stepwise_ledger::Ledger;
 use stepwise_ledger::manifest::{self, ManifestName, Serial};
-use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
-use stepwise_protocol::coverage::count_work;
 
 use crate::context::Context;
 use crate::durability::{Progress, StoreResult};
 use crate::io::StoreCallId;
-use crate::settings::Settings;
+use crate::needs::{Needs, Parts};
 use crate::store_jobs::{StoreCall, StoreJob, StoreOutput};
 
 /// What may go from a folder, once a manifest counts and has been shown to be whole.
@@ -25,11 +22,9 @@ pub(in crate::durability) struct Garbage {
     folder: String,
     /// Only what has an older serial number goes.
     before: Serial,
-    /// These paths stay, and so does all that is under these serial numbers.
-    needed: FxHashSet<String>,
+    /// These files stay, and so does all that is under these serial numbers.
+    needs: Option<Arc<Needs>>,
     being_written: BTreeSet<Serial>,
-    /// So do the parts that this large workspace needs, which the listing itself leaves out.
-    large: Option<Box<Metadata>>,
 }
 
 /// Lists a folder, and deletes its garbage.
@@ -57,79 +52,29 @@ impl Garbage {
         Self { folder, before: tombstone, being_written, ..Self::default() }
     }
 
-    /// Spares all that the save which is under way has written.
-    pub fn parts(metadata: &Metadata, saving: Option<Serial>, settings: &Settings) -> Self {
-        let (needed, large) = match metadata.part_count() > settings.most_inline_parts {
-            true => (FxHashSet::default(), Some(metadata.clone().into())),
-            false => (metadata.needed_parts().map(|(_, part)| part.path.clone()).collect(), None),
-        };
-        Self {
-            folder: manifest::parts_of(&metadata.folder),
-            before: saving.unwrap_or(metadata.serial),
-            needed,
-            large,
-            ..Self::default()
-        }
+    /// All that is older than `before`, and is neither among the needed `parts` and `files` nor still being written.
+    pub(super) fn unneeded(
+        folder: String,
+        before: Serial,
+        parts: Parts,
+        files: Vec<String>,
+        being_written: BTreeSet<Serial>,
+    ) -> Self {
+        let needs = Some(Arc::new(Needs { folders: vec![folder.clone()], parts, files }));
+        Self { folder, before, needs, being_written }
     }
 
-    /// A rollback brings a dropped variable back, so a checkpoint keeps its first value too.
-    pub fn first_values(metadata: &Metadata, inline: Vec<String>, being_written: BTreeSet<Serial>) -> Self {
-        let saved = metadata.checkpoints.iter().flat_map(|state| &state.variables);
-        let saved = saved.map(|(id, saved)| (id, &saved.declaration));
-        let declarations = metadata.catalog.iter().map(|(id, entry)| (id, &entry.declaration)).chain(saved);
-        let mut seen = BTreeMap::new();
-        let distinct = declarations.filter(|&(id, it)| {
-            seen.insert(id, it)
-                .is_none_or(|last| !Arc::ptr_eq(last, it) && last.first_value != it.first_value)
-        });
-        let parts = distinct.flat_map(|(_, declaration)| declaration.first_value.iter().flatten());
-        let needed = parts.inspect(|_| count_work(1)).map(|part| part.path.clone()).chain(inline).collect();
-        Self {
-            folder: manifest::initializers_of(&metadata.folder),
-            before: metadata.serial,
-            needed,
-            being_written,
-            large: None,
-        }
-    }
-
-    pub fn sparing<'a>(mut self, paths: impl Iterator<Item = &'a String>) -> Self {
-        self.needed.extend(paths.cloned());
-        self
-    }
-
-    pub fn history(metadata: &Metadata) -> Self {
-        let needed = metadata.history_paths().into_iter().collect();
-        let folder = manifest::history_of(&metadata.folder);
-        Self { folder, before: metadata.serial, needed, ..Self::default() }
-    }
-
-    /// How many files it spares by name.
-    pub fn spared(&self) -> u32 {
-        (self.needed.len() + self.large.as_ref().map_or(0, |it| it.part_count()))
-            .try_into()
-            .unwrap_or(u32::MAX)
-    }
-
-    pub fn has_folder_of(&self, other: &Self) -> bool {
-        self.folder == other.folder
-    }
-
-    /// Those of the folder's `paths` that may go.
-    pub fn among(&self, paths: &[String]) -> Vec<String> {
-        paths.iter().filter(|path| self.includes(path)).cloned().collect()
-    }
-
-    fn includes(&self, path: &str) -> bool {
-        let serial = Serial::under(&self.folder, path).filter(|serial| !self.being_written.contains(serial));
-        serial.is_some_and(|serial| serial < self.before) && !self.needed.contains(path)
+    /// Those that may go of these `paths`, none of which is needed.
+    pub(super) fn among(&self, paths: &[String]) -> Vec<String> {
+        let is_old = |serial| serial < self.before && !self.being_written.contains(&serial);
+        paths.iter().filter(|path| Serial::under(&self.folder, path).is_some_and(is_old)).cloned().collect()
     }
 }
 
 impl Sweep {
     pub fn start(cx: &mut Context, listener: Option<WorkspaceId>, garbage: Garbage) -> Self {
-        let call = match garbage.large.clone() {
-            Some(metadata) => StoreCall::Job(StoreJob::Compare(garbage.folder.clone(), metadata)),
+        let call = match garbage.needs.clone() {
+            Some(needs) => StoreCall::Job(StoreJob::ListUnneeded(needs)),
             None => StoreCall::List(garbage.folder.clone()),
         };
         let call = cx.store(listener, call);
@@ -143,7 +88,6 @@ impl Sweep {
     pub fn on_answer(&mut self, cx: &mut Context, answer: &StoreResult) -> Progress {
         let paths = match answer {
             Ok(StoreOutput::Listed(paths)) => self.garbage.among(paths),
-            Ok(StoreOutput::Compared(comparison)) => self.garbage.among(&comparison.unneeded),
             Ok(_) => return Progress::Done,
             Err(_) => return Progress::Failed,
         };

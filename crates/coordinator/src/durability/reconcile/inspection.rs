@@ -5,7 +5,7 @@
 //!
 //! An inspection lists files first and manifests last. If the last manifest that was proven is still there, so is all that it named, and
 //! only the files that are new since then need be listed. Otherwise the whole folder is. If something is missing, a repair is owed, and
-//! the backup's manifest is read for a checkpoint to fall back on. Otherwise the older manifests are deleted.
+//! the backup's manifest is read for a checkpoint to fall back on. Otherwise the collector is told.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,16 +19,17 @@ use stepwise_ledger::manifest::{self, ManifestName, Serial};
 use stepwise_ledger::saving::{Repair, SavingEdit};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_protocol::client::{Error, Reply};
-use stepwise_protocol::{VariableId, WorkspaceId};
+use stepwise_protocol::{Part, VariableId, WorkspaceId};
 
-use super::missing::{self, Listing};
+use super::missing::{self, record_comparison};
 use super::salvage::{Salvage, may_lack_later_checkpoint};
 use crate::context::Context;
 use crate::durability::fence::regression::note_regression;
-use crate::durability::garbage::sweep::{Garbage, Sweep, advance_sweeps};
-use crate::durability::{STORE_RETRY, StoreResult, garbage};
+use crate::durability::garbage::collector::Collector;
+use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::StoreCallId;
 use crate::late_calls::{SMALL_LISTING_NAMES, is_small_folder};
+use crate::needs::{Comparison, Needs};
 use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// A backup's manifest is passed over once this many reads of it have failed, so that it cannot hold up the repair.
@@ -36,69 +37,57 @@ const MOST_FAILED_READS: u32 = 3;
 /// If the new files are in more folders than this, one listing of the workspace's whole folder takes the place of theirs.
 const MOST_LISTINGS: usize = 8;
 
-/// One workspace's inspections and sweeps, for one term.
+/// One workspace's inspections, for one term.
 #[derive(Debug)]
 pub(in crate::durability) struct Inspector {
     id: WorkspaceId,
     proven: Option<Proven>,
-    inspection: Option<Inspection>,
+    inspection: Option<(Inspection, Stage, StoreCallId)>,
     waiting: Option<Candidate>,
-    head_start: Option<HeadStart>,
+    /// The look for this manifest's new files, begun once it was written and while the leader was still finding out whether it counts.
+    head_start: Option<(Serial, Look)>,
     retry_at: Duration,
     /// How many reads of a backup's manifest have failed in a row.
     failed_reads: u32,
-    sweeps: Vec<Sweep>,
-    /// The last call that deletes the manifests before a proven one.
-    deletion: Option<(StoreCallId, Serial)>,
-    /// The newest manifest for which such a call has succeeded.
-    cleared: Option<Serial>,
 }
 
-/// A manifest that counts.
+/// A manifest that is to be inspected once it counts.
 #[derive(Debug)]
 pub(in crate::durability) struct Candidate {
-    pub metadata: Metadata,
+    pub metadata: Arc<Metadata>,
     /// The indexes that it refers to.
     pub indexes: BTreeSet<Serial>,
     /// The manifest before it in this life of the store. Only a store that has gone back has this one without that.
     pub replaced: Option<Serial>,
-    /// What may go once it is proven, beside the older manifests.
-    pub garbage: Vec<Garbage>,
 }
 
-/// What the publisher must do about a manifest that has not been proven.
+/// Asks the publisher for another manifest, after these indexes and files of history have been written again.
 #[derive(Debug, Default)]
-pub(in crate::durability) struct Setback {
-    /// Indexes too.
-    pub missing_history: Vec<String>,
-    pub needs_manifest: bool,
+pub(in crate::durability) struct Republish {
+    pub missing_records: Vec<String>,
 }
 
 /// The last manifest that has been shown to be whole.
 #[derive(Debug)]
 struct Proven {
-    name: ManifestName,
+    serial: Serial,
     newest_checkpoint: Option<Serial>,
     next_variable: VariableId,
 }
 
 #[derive(Debug)]
-struct Inspection {
-    candidate: Candidate,
-    /// The files that the last proven manifest did not name. There are none if the whole folder is listed.
-    new_files: Option<Vec<String>>,
-    listing: Listing,
-    stage: Stage,
-    calls: BTreeSet<StoreCallId>,
+enum Look {
+    Asked(StoreCallId),
+    Heard(Arc<Comparison>),
 }
 
-/// The listings of a manifest's new files, begun once it was written and while the leader was still finding out whether it counts.
 #[derive(Debug)]
-struct HeadStart {
-    manifest: Serial,
-    folders: BTreeSet<String>,
-    listing: Listing,
-    calls: BTreeSet<StoreCallId>,
+struct Inspection {
+    candidate: Candidate,
+    /// Whether it looks for all the files, and not only for the new ones.
+    is_whole: bool,
+    /// It is empty until they have been listed.
+    files: Arc<Comparison>,
 }
 
 #[derive(Debug)]
@@ -108,25 +97,13 @@ enum Stage {
     /// With whether no repair will bring another inspection, so that a manifest must follow even if nothing is found.
     ReadBackup(Salvage, bool),
     /// With the paths of the manifests.
-    DeleteBackupMark(Vec<String>),
+    RetireBackup(Vec<String>),
 }
 
 impl Inspector {
     pub fn new(id: WorkspaceId) -> Self {
-        let (proven, inspection, waiting, head_start, retry_at, failed_reads, sweeps, deletion, cleared) =
-            Default::default();
-        Self {
-            id,
-            proven,
-            inspection,
-            waiting,
-            head_start,
-            retry_at,
-            failed_reads,
-            sweeps,
-            deletion,
-            cleared,
-        }
+        let (proven, inspection, waiting, head_start, retry_at, failed_reads) = Default::default();
+        Self { id, proven, inspection, waiting, head_start, retry_at, failed_reads }
     }
 
     pub fn is_proven(&self) -> bool {
@@ -134,37 +111,36 @@ impl Inspector {
     }
 
     /// Takes a manifest that has just counted. It stands for any earlier one that is still waiting.
-    pub fn enqueue(&mut self, mut candidate: Candidate) {
-        if let Some(earlier) = self.waiting.take() {
-            candidate.absorb(earlier);
+    pub fn enqueue(&mut self, candidate: Candidate) {
+        if let Some(earlier) = self.waiting.replace(candidate) {
+            self.put_back(earlier);
         }
-        self.waiting = Some(candidate);
+    }
+
+    fn put_back(&mut self, earlier: Candidate) {
+        match &mut self.waiting {
+            Some(later) => later.replaced = earlier.replaced.or(later.replaced),
+            None => self.waiting = Some(earlier),
+        }
     }
 
     /// Records that a backup has been put back, since the next manifest may leave a later leader nothing else to tell that by.
-    pub fn note_gone_back(&mut self, cx: &mut Context) {
+    pub fn note_gone_back(&mut self, cx: &mut Context, collector: &mut Collector) {
         self.set_repair(cx, Repair::Unassessed);
-        self.forget_proof();
+        self.forget_proof(collector);
     }
 
     /// Begins the next inspection, if one is due.
     pub fn advance(&mut self, cx: &mut Context) {
-        if self.inspection.is_some() || cx.now < self.retry_at {
-            return;
+        let is_free = self.inspection.is_none() && cx.now >= self.retry_at;
+        let Some(candidate) = self.waiting.take_if(|_| is_free) else { return };
+        let head_start = self.head_start.take_if(|(serial, _)| *serial == candidate.metadata.serial);
+        let look = head_start.map(|(_, look)| look).or_else(|| self.look_for_new_files(cx, &candidate));
+        let inspection = Inspection { candidate, is_whole: look.is_none(), files: Arc::default() };
+        match look.unwrap_or_else(|| self.look_for_all_files(cx, &inspection.candidate)) {
+            Look::Asked(call) => self.inspection = Some((inspection, Stage::ListFiles, call)),
+            Look::Heard(files) => self.list_manifests(cx, Inspection { files, ..inspection }),
         }
-        let Some(candidate) = self.waiting.take() else { return };
-        let new_files = self.new_files(&candidate);
-        let folders = match &new_files {
-            Some(paths) => folders_of(paths),
-            None => [manifest::data_of(&candidate.metadata.folder)].into(),
-        };
-        let head_start = self.head_start.take_if(|it| it.manifest == candidate.metadata.serial);
-        let (listing, calls) = match head_start.filter(|it| it.folders.is_superset(&folders)) {
-            Some(HeadStart { listing, calls, .. }) => (listing, calls),
-            None => (Listing::default(), self.list(cx, &candidate.metadata, new_files.as_deref())),
-        };
-        let stage = Stage::ListFiles;
-        self.list_manifests_after_files(cx, Inspection { candidate, new_files, listing, stage, calls });
     }
 
     /// Begins to list the new files of a manifest that has just been written.
@@ -172,87 +148,67 @@ impl Inspector {
     /// If the next fence is then found absent, it was absent all along, and so the manifest has counted since it was written. A backup
     /// that took the fence away took the manifest too, and the manifests are listed only after both answers.
     pub fn list_ahead(&mut self, cx: &mut Context, written: &Candidate) {
-        self.head_start = self.new_files(written).map(|paths| {
-            let (folders, listing) = (folders_of(&paths), Listing::default());
-            let calls = self.list(cx, &written.metadata, Some(&paths));
-            HeadStart { manifest: written.metadata.serial, calls, folders, listing }
-        });
+        self.head_start = self.look_for_new_files(cx, written).map(|look| (written.metadata.serial, look));
     }
 
-    /// The files of a manifest that are not known to be in the store, unless its whole folder must be listed.
-    fn new_files(&self, candidate: &Candidate) -> Option<Vec<String>> {
-        let new_files = self.proven.as_ref().map(|proven| proven.new_files(candidate));
-        new_files.filter(|paths| folders_of(paths).len() <= MOST_LISTINGS)
+    /// Gives nothing if the whole folder must be listed instead.
+    fn look_for_new_files(&self, cx: &mut Context, candidate: &Candidate) -> Option<Look> {
+        let needs = Needs::of_files(candidate.files_after(self.proven.as_ref()?));
+        let is_small = needs.files.len() <= SMALL_LISTING_NAMES;
+        match needs.folders.len() {
+            0 => Some(Look::Heard(Arc::default())),
+            1..=MOST_LISTINGS => Some(Look::Asked(cx.compare_with_store(self.id, needs, is_small))),
+            _ => None,
+        }
     }
 
-    fn list(
-        &self,
-        cx: &mut Context,
-        metadata: &Metadata,
-        new_files: Option<&[String]>,
-    ) -> BTreeSet<StoreCallId> {
-        let Some(paths) = new_files else {
-            let is_small = is_small_folder(cx.metadata(self.id), 0);
-            return [cx.read_store(Some(self.id), Listing::call_for(cx, metadata), is_small)].into();
-        };
-        let list = |folder| {
-            cx.read_store(Some(self.id), StoreCall::List(folder), paths.len() <= SMALL_LISTING_NAMES)
-        };
-        folders_of(paths).into_iter().map(list).collect()
+    fn look_for_all_files(&self, cx: &mut Context, candidate: &Candidate) -> Look {
+        let needs = Needs::of_workspace(candidate.metadata.clone(), candidate.records_after(None));
+        Look::Asked(cx.compare_with_store(self.id, needs, is_small_folder(cx.metadata(self.id), 0)))
+    }
+
+    fn list_manifests(&mut self, cx: &mut Context, inspection: Inspection) {
+        let folder = manifest::manifests_of(&inspection.candidate.name().stem);
+        let call = cx.read_store(Some(self.id), StoreCall::List(folder), true);
+        self.inspection = Some((inspection, Stage::ListManifests, call));
     }
 
     /// Takes any answer of the store's.
     pub fn on_answer(
         &mut self,
         cx: &mut Context,
+        collector: &mut Collector,
         call: StoreCallId,
         answer: &StoreResult,
-    ) -> Option<Setback> {
-        if let (Some((_, serial)), Ok(_)) = (self.deletion.take_if(|(awaited, _)| *awaited == call), answer) {
-            self.cleared = Some(serial);
-        }
-        // A large workspace's saves do not look for its older parts, so its sweeps do.
-        if matches!(answer, Ok(StoreOutput::Compared(it)) if !it.has_base)
-            && self.sweeps.iter().any(|it| it.awaits(call))
-        {
-            if let Some(inspection) = self.inspection.take() {
-                self.put_back(inspection.candidate);
-            }
-            self.forget_proof();
-            return Some(Setback { needs_manifest: true, ..Setback::default() });
-        }
-        advance_sweeps(cx, &mut self.sweeps, call, answer);
+    ) -> Option<Republish> {
+        let is_asked = |(_, look): &mut (_, Look)| matches!(look, Look::Asked(awaited) if *awaited == call);
         // After a failure, the inspection makes its own listings.
-        if let Some(mut head_start) = self.head_start.take_if(|it| it.calls.remove(&call))
-            && let Ok(listed) = answer
+        if let (Some((serial, _)), Ok(StoreOutput::Compared(files))) =
+            (self.head_start.take_if(is_asked), answer)
         {
-            head_start.listing.extend(listed);
-            self.head_start = Some(head_start);
+            self.head_start = Some((serial, Look::Heard(files.clone())));
         }
-        let mut inspection = self.inspection.take_if(|inspection| inspection.calls.remove(&call))?;
-        match (std::mem::replace(&mut inspection.stage, Stage::ListFiles), answer) {
-            (Stage::ListFiles, Ok(listed)) => {
-                inspection.listing.extend(listed);
-                self.list_manifests_after_files(cx, inspection);
+        let (inspection, stage, _) = self.inspection.take_if(|(.., awaited)| *awaited == call)?;
+        match (stage, answer) {
+            (Stage::ListFiles, Ok(StoreOutput::Compared(files))) => {
+                self.list_manifests(cx, Inspection { files: files.clone(), ..inspection });
                 None
             }
-            (Stage::ListManifests, Ok(StoreOutput::Listed(paths))) => self.judge(cx, inspection, paths),
+            (Stage::ListManifests, Ok(StoreOutput::Listed(paths))) => {
+                self.judge(cx, collector, inspection, paths)
+            }
             (Stage::ReadBackup(mut salvage, needs_manifest), _)
                 if answer.is_ok() || self.failed_reads >= MOST_FAILED_READS =>
             {
                 if let Ok(file) = answer
                     && let Ok(backup) = file.manifest().and_then(Decoded::whole)
                 {
-                    salvage.consider(
-                        cx.state(self.id),
-                        &inspection.listing,
-                        &inspection.candidate.metadata,
-                        &backup,
-                    );
+                    let Inspection { candidate, files, .. } = &inspection;
+                    salvage.consider(cx.state(self.id), files, &candidate.metadata, &backup);
                 }
-                Some(self.owe_repair(cx, &inspection, salvage, needs_manifest))
+                self.owe_repair(cx, collector, &inspection.files, salvage, needs_manifest)
             }
-            (Stage::DeleteBackupMark(paths), Ok(_)) => self.prove(cx, inspection.candidate, &paths),
+            (Stage::RetireBackup(paths), Ok(_)) => self.prove(cx, collector, &inspection.candidate, &paths),
             (stage, _) => {
                 self.failed_reads += u32::from(matches!(stage, Stage::ReadBackup(..)));
                 self.retry_at = cx.now + STORE_RETRY;
@@ -262,38 +218,26 @@ impl Inspector {
         }
     }
 
-    fn list_manifests_after_files(&mut self, cx: &mut Context, mut inspection: Inspection) {
-        if inspection.calls.is_empty() {
-            let folder = manifest::manifests_of(&inspection.candidate.name().stem);
-            inspection.calls.insert(cx.read_store(Some(self.id), StoreCall::List(folder), true));
-            inspection.stage = Stage::ListManifests;
-        }
-        self.inspection = Some(inspection);
-    }
-
-    fn put_back(&mut self, candidate: Candidate) {
-        match &mut self.waiting {
-            Some(later) => later.absorb(candidate),
-            None => self.waiting = Some(candidate),
-        }
-    }
-
     /// Goes on once the `paths` of the manifests have been listed too.
-    fn judge(&mut self, cx: &mut Context, inspection: Inspection, paths: &[String]) -> Option<Setback> {
+    fn judge(
+        &mut self,
+        cx: &mut Context,
+        collector: &mut Collector,
+        inspection: Inspection,
+        paths: &[String],
+    ) -> Option<Republish> {
         let Candidate { metadata, replaced, .. } = &inspection.candidate;
         let names: BTreeSet<_> = paths.iter().filter_map(|path| ManifestName::parse(path)).collect();
         let has = |serial: Serial| names.iter().any(|name| name.serial == serial);
         if let Some(stranger) = names.last().filter(|name| name.serial > cx.metadata(self.id).serial) {
-            let why = format!(
-                "the store has '{}', which this cluster did not write",
-                cx.ledger.file_of(&stranger.path())
-            );
+            let file = cx.ledger.file_of(&stranger.path());
+            let why = format!("the store has '{file}', which this cluster did not write");
             log_in!(error, cx.state(self.id), why, "a manifest is outranked");
             self.answer_saves(cx, metadata.serial, Some(&why));
-            self.forget_proof();
-            return Some(Setback::default());
+            self.forget_proof(collector);
+            return None;
         }
-        let proven = self.proven.as_ref().map(|proven| proven.name.serial);
+        let proven = self.proven.as_ref().map(|proven| proven.serial);
         if let Some(serial) =
             [*replaced, proven, Some(metadata.serial)].into_iter().flatten().find(|&it| !has(it))
         {
@@ -301,90 +245,94 @@ impl Inspector {
             note_regression(cx, Regression { lacks, is_hidden: has(metadata.serial) });
             return None;
         }
-        let Some(new_files) = &inspection.new_files else { return self.judge_whole(cx, inspection, paths) };
+        if inspection.is_whole {
+            return self.judge_whole(cx, collector, inspection, paths);
+        }
         // If a deleted manifest is back, the later ones may be second copies that have landed in a backup.
-        let is_vouched_for = names.first().map(|oldest| oldest.serial) >= self.cleared;
-        if is_vouched_for && new_files.iter().all(|path| inspection.listing.has(path)) {
-            return self.prove(cx, inspection.candidate, paths);
+        let is_vouched_for = names.first().map(|oldest| oldest.serial) >= collector.cleared();
+        if is_vouched_for && inspection.files.missing_files.is_empty() {
+            return self.prove(cx, collector, &inspection.candidate, paths);
         }
         self.put_back(inspection.candidate);
-        self.forget_proof();
+        self.forget_proof(collector);
         // If the store turns out to be whole, no repair brings the later manifest that the garbage is left for.
-        Some(Setback { needs_manifest: !is_vouched_for, ..Setback::default() })
+        (!is_vouched_for).then(Republish::default)
     }
 
     /// Judges a manifest by a listing of its workspace's whole folder.
     fn judge_whole(
         &mut self,
         cx: &mut Context,
-        mut inspection: Inspection,
+        collector: &mut Collector,
+        inspection: Inspection,
         paths: &[String],
-    ) -> Option<Setback> {
-        let Inspection { candidate: Candidate { metadata, .. }, listing, .. } = &inspection;
-        listing.record(cx, self.id, metadata);
-        let (backup, missing) =
-            (manifest::backups_among(paths).into_values().next(), listing.first_missing(metadata));
-        if let Some(part) = missing {
-            self.answer_saves(cx, metadata.serial, Some(&missing::reason(cx, &part.path)));
+    ) -> Option<Republish> {
+        let Inspection { candidate, files, .. } = &inspection;
+        record_comparison(cx, self.id, files);
+        let backup = manifest::backups_among(paths).into_values().next();
+        let flaw = candidate.first_missing(files).map(|part| missing::reason(cx, &part.path));
+        if flaw.is_some() {
+            self.answer_saves(cx, candidate.metadata.serial, flaw.as_deref());
         }
-        if missing.is_some() || may_lack_later_checkpoint(cx.state(self.id)) {
-            self.forget_proof();
-            let (salvage, needs_manifest) = (Salvage::new(cx.state(self.id), listing), missing.is_none());
+        let (stage, call) = if flaw.is_some() || may_lack_later_checkpoint(cx.state(self.id)) {
+            self.forget_proof(collector);
+            let salvage = Salvage::new(cx.state(self.id), files);
             let Some(backup) = backup.filter(|_| !salvage.is_settled()) else {
-                return Some(self.owe_repair(cx, &inspection, salvage, needs_manifest));
+                return self.owe_repair(cx, collector, files, salvage, flaw.is_none());
             };
-            inspection.candidate.garbage.clear();
-            let read = cx.store(Some(self.id), StoreCall::Get(backup.path()));
-            self.go_on(inspection, read, Stage::ReadBackup(salvage, needs_manifest));
-            return None;
-        }
-        let missing_history = inspection.missing_history();
-        if !missing_history.is_empty() {
-            self.forget_proof();
-            return Some(Setback { missing_history, needs_manifest: true });
-        }
-        // Rule: no save is acknowledged while a backup could still stand in for it.
-        let Some(backup) = backup else { return self.prove(cx, inspection.candidate, paths) };
-        let deletion = garbage::delete(cx, Some(self.id), vec![backup.backup_mark()]);
-        self.go_on(inspection, deletion, Stage::DeleteBackupMark(paths.to_vec()));
+            (
+                Stage::ReadBackup(salvage, flaw.is_none()),
+                cx.store(Some(self.id), StoreCall::Get(backup.path())),
+            )
+        } else if !files.missing_files.is_empty() {
+            self.forget_proof(collector);
+            return Some(Republish { missing_records: files.missing_files.clone() });
+        } else if let Some(backup) = backup {
+            // Rule: no save is acknowledged while a backup could still stand in for it.
+            (Stage::RetireBackup(paths.to_vec()), collector.retire_backup(cx, &backup))
+        } else {
+            return self.prove(cx, collector, candidate, paths);
+        };
+        self.inspection = Some((inspection, stage, call));
         None
     }
 
-    fn go_on(&mut self, mut inspection: Inspection, call: StoreCallId, stage: Stage) {
-        inspection.calls.insert(call);
-        self.inspection = Some(Inspection { stage, ..inspection });
-    }
-
-    /// Acknowledges a whole manifest's saves, and deletes what it has made obsolete.
-    fn prove(&mut self, cx: &mut Context, candidate: Candidate, manifests: &[String]) -> Option<Setback> {
-        let (name, Candidate { metadata, garbage, .. }) = (candidate.name(), candidate);
+    /// Acknowledges a whole manifest's saves, and lets what it has made obsolete be deleted.
+    fn prove(
+        &mut self,
+        cx: &mut Context,
+        collector: &mut Collector,
+        candidate: &Candidate,
+        manifests: &[String],
+    ) -> Option<Republish> {
+        let Metadata { serial, next_variable, ref checkpoints, .. } = *candidate.metadata;
         let was_owed = cx.state(self.id).saving.is_repair_owed();
-        self.set_repair(cx, Repair::NotOwed);
-        self.answer_saves(cx, name.serial, None);
-        let older = Garbage::manifests_before(&name).among(manifests);
-        if !older.is_empty() {
-            self.deletion = Some((garbage::delete(cx, Some(self.id), older), name.serial));
+        if was_owed {
+            collector.keep_all();
         }
-        self.sweeps.extend(garbage.into_iter().map(|garbage| Sweep::start(cx, Some(self.id), garbage)));
-        let newest_checkpoint = metadata.checkpoints.last().map(|state| state.serial);
-        self.proven = Some(Proven { name, newest_checkpoint, next_variable: metadata.next_variable });
-        // What became garbage meanwhile has been left for a later manifest.
-        was_owed.then(|| Setback { needs_manifest: true, ..Setback::default() })
+        self.set_repair(cx, Repair::NotOwed);
+        self.answer_saves(cx, serial, None);
+        collector.collect(cx, &candidate.name(), manifests);
+        self.proven =
+            Some(Proven { serial, newest_checkpoint: checkpoints.last().map(|it| it.serial), next_variable });
+        was_owed.then(Republish::default)
     }
 
     fn owe_repair(
         &mut self,
         cx: &mut Context,
-        inspection: &Inspection,
+        collector: &mut Collector,
+        files: &Comparison,
         mut salvage: Salvage,
         needs_manifest: bool,
-    ) -> Setback {
+    ) -> Option<Republish> {
         self.failed_reads = 0;
         let has_kept = salvage.keep_best(cx, self.id);
-        let fallback = salvage.choose_fallback(cx.state(self.id), &inspection.listing);
+        let fallback = salvage.choose_fallback(cx.state(self.id), files);
         self.set_repair(cx, Repair::Owed(fallback));
-        self.forget_proof();
-        Setback { missing_history: inspection.missing_history(), needs_manifest: needs_manifest || has_kept }
+        self.forget_proof(collector);
+        let missing_records = files.missing_files.clone();
+        (needs_manifest || has_kept || !missing_records.is_empty()).then_some(Republish { missing_records })
     }
 
     /// Answers the saves that this manifest was to confirm, given what it lacks.
@@ -413,58 +361,46 @@ impl Inspector {
         }
     }
 
-    /// Trusts nothing that was shown so far, and gives up all garbage, since a checkpoint that is salvaged may need some of it.
-    fn forget_proof(&mut self) {
-        self.proven = None;
-        self.head_start = None;
-        self.sweeps.clear();
-        let inspected = self.inspection.iter_mut().map(|inspection| &mut inspection.candidate);
-        inspected.chain(&mut self.waiting).for_each(|candidate| candidate.garbage.clear());
+    /// Trusts nothing that was shown so far.
+    fn forget_proof(&mut self, collector: &mut Collector) {
+        (self.proven, self.head_start) = (None, None);
+        collector.keep_all();
     }
 }
 
 impl Candidate {
-    fn name(&self) -> ManifestName {
-        let stem = manifest::stem_of_folder(&self.metadata.folder).into();
+    pub fn name(&self) -> ManifestName {
+        let stem = manifest::stem_of_name(&self.metadata.name);
         ManifestName { stem, serial: self.metadata.serial, is_tombstone: false }
     }
 
-    /// Takes the place of an earlier manifest that has not been proven. Of two sweeps of one folder, the later finds all.
-    fn absorb(&mut self, mut earlier: Self) {
-        self.replaced = earlier.replaced.or(self.replaced);
-        earlier.garbage.retain(|old| self.garbage.iter().all(|new| !new.has_folder_of(old)));
-        self.garbage.extend(earlier.garbage);
+    /// The paths of its files of history and indexes that are newer than this.
+    pub fn records_after(&self, serial: Option<Serial>) -> Vec<String> {
+        let archives = self.metadata.archives.iter().zip(self.metadata.history_paths());
+        let history = archives.filter(|(archive, _)| Some(archive.serial) > serial).map(|(_, path)| path);
+        let indexes = self.indexes.iter().filter(|&&it| Some(it) > serial);
+        history.chain(indexes.map(|&it| manifest::index_path(&self.metadata.folder, it))).collect()
     }
-}
 
-impl Proven {
-    /// The files that a later manifest names and this one did not.
-    fn new_files(&self, Candidate { metadata: later, indexes, .. }: &Candidate) -> Vec<String> {
-        let is_new = |serial: Serial| Some(serial) > self.newest_checkpoint;
-        let saved = later.checkpoints.iter().filter(|state| is_new(state.serial));
-        let own_layers =
-            saved.flat_map(|state| state.variables.values()).flat_map(|saved| saved.layers.iter());
-        let parts = own_layers.filter(|layer| is_new(layer.serial)).flat_map(|layer| &layer.parts);
-        let first_values = missing::first_values(later).filter(|(id, _)| *id >= self.next_variable);
-        let archives = later.archives.iter().zip(later.history_paths());
-        let history = archives.filter(|(archive, _)| archive.serial > self.name.serial).map(|(_, path)| path);
-        let history = history
-            .chain(indexes.range(self.name.serial..).map(|&it| manifest::index_path(&later.folder, it)));
-        parts.chain(first_values.map(|(_, part)| part)).map(|part| part.path.clone()).chain(history).collect()
+    /// The files that it names and an earlier manifest did not.
+    fn files_after(&self, earlier: &Proven) -> Vec<String> {
+        let is_new = |serial: Serial| Some(serial) > earlier.newest_checkpoint;
+        let saved = self.metadata.checkpoints.iter().filter(|state| is_new(state.serial));
+        let layers = saved.flat_map(|state| state.variables.values()).flat_map(|saved| saved.layers.iter());
+        let parts = layers.filter(|layer| is_new(layer.serial)).flat_map(|layer| &layer.parts);
+        let variables = self.metadata.catalog.iter().filter(|(id, _)| **id >= earlier.next_variable);
+        let first_values = variables.flat_map(|(_, entry)| &entry.declaration.first_value).flatten();
+        parts
+            .chain(first_values)
+            .map(|part| part.path.clone())
+            .chain(self.records_after(Some(earlier.serial)))
+            .collect()
     }
-}
 
-impl Inspection {
-    fn missing_history(&self) -> Vec<String> {
-        let Candidate { metadata, indexes, .. } = &self.candidate;
-        let mut paths = metadata.history_paths();
-        paths.extend(indexes.iter().map(|&serial| manifest::index_path(&metadata.folder, serial)));
-        paths.retain(|path| !self.listing.has(path));
-        paths
+    /// A missing part that a rollback would need: of the base checkpoint, or of the first value of a variable which that lacks.
+    fn first_missing(&self, files: &Comparison) -> Option<&Part> {
+        files.missing_parts.first()?;
+        let saved = self.metadata.base().into_iter().flat_map(|base| base.needed_parts());
+        saved.chain(self.metadata.unsaved_parts()).map(|(_, part)| part).find(|part| !files.has(&part.path))
     }
-}
-
-fn folders_of(paths: &[String]) -> BTreeSet<String> {
-    let folders: BTreeSet<_> = paths.iter().filter_map(|path| Some(&path[..=path.rfind('/')?])).collect();
-    folders.into_iter().map(Into::into).collect()
 }

@@ -9,9 +9,9 @@ use stepwise_ledger::saving::{Fallback, Repair};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_protocol::{VariableId, WorkspaceId};
 
-use super::missing::{self, Listing};
 use crate::context::Context;
 use crate::durability::findings::record_fragments;
+use crate::needs::Comparison;
 
 #[derive(Debug, Default)]
 pub(super) struct Salvage {
@@ -25,7 +25,7 @@ pub(super) struct Salvage {
 
 impl Salvage {
     /// Starts from what an earlier inspection has found, if the store still holds that.
-    pub fn new(WorkspaceState { metadata, saving, .. }: &WorkspaceState, listing: &Listing) -> Self {
+    pub fn new(WorkspaceState { metadata, saving, .. }: &WorkspaceState, listing: &Comparison) -> Self {
         let Repair::Owed(Some(fallback)) = saving.repair() else {
             return Self { has_gone_back: *saving.repair() == Repair::Unassessed, ..Self::default() };
         };
@@ -42,7 +42,7 @@ impl Salvage {
     pub fn consider(
         &mut self,
         state: &WorkspaceState,
-        listing: &Listing,
+        listing: &Comparison,
         newer: &Metadata,
         older: &Metadata,
     ) {
@@ -68,7 +68,7 @@ impl Salvage {
     }
 
     /// The newest whole checkpoint that led to the present state, or else the newest whole one of all.
-    pub fn choose_fallback(&self, state: &WorkspaceState, listing: &Listing) -> Option<Fallback> {
+    pub fn choose_fallback(&self, state: &WorkspaceState, listing: &Comparison) -> Option<Fallback> {
         let WorkspaceState { metadata, saving, history, .. } = state;
         let stands = |it: &SavedState| history.undone_numbers(it.step, metadata.head).next().is_none();
         let mut kept: Vec<_> =
@@ -83,7 +83,7 @@ impl Salvage {
         let is_stranded = |id: &VariableId| {
             !undone.contains(id) && whole.is_none_or(|whole| !whole.variables.contains_key(id))
         };
-        let missing = missing::first_values(metadata).filter(|(_, part)| !listing.has(&part.path));
+        let missing = metadata.first_value_parts().filter(|(_, part)| !listing.has(&part.path));
         let stranded = missing.map(|(id, _)| id).filter(is_stranded).collect();
         Some(Fallback { checkpoint: whole.map(|whole| whole.serial), stranded })
     }

@@ -35,7 +35,7 @@ impl World {
                 Some(held) => held.push(Input::Planned(job.run())),
                 None => self.inputs.push_back(Input::Planned(job.run())),
             },
-            Effect::Store(_, ref call) if (self.holds_call)(call) => self.held_calls.push(effect),
+            Effect::Store(_, ref call) if self.holds(call) => self.held_calls.push(effect),
             Effect::Store(..) if self.store_is_hung => {}
             Effect::Store(id, call) => {
                 let lists_all = matches!(&call, StoreCall::List(folder) if folder == MANIFESTS);
@@ -61,9 +61,23 @@ impl World {
         }
     }
 
+    /// A job waits if any of its calls would.
+    fn holds(&self, call: &StoreCall) -> bool {
+        let before = take_work();
+        let calls = if let StoreCall::Job(job) = call { job.calls() } else { Vec::new() };
+        take_work();
+        count_work(before as usize);
+        calls.iter().chain([call]).any(self.holds_call)
+    }
+
     fn call_store(&mut self, call: StoreCall) -> Result<StoreOutput, String> {
-        self.store_calls_left.iter_mut().for_each(|left| *left -= 1);
-        self.before_store_call.iter_mut().for_each(|hook| hook(&call, &mut self.store));
+        // The store sees only the calls that a job makes.
+        if !matches!(call, StoreCall::Job(_)) {
+            if let Some(left) = &mut self.store_calls_left {
+                *left = left.checked_sub(1).ok_or("it is down")?;
+            }
+            self.before_store_call.iter_mut().for_each(|hook| hook(&call, &mut self.store));
+        }
         Ok(match call {
             StoreCall::Identify(_) | StoreCall::ReadIdentity => {
                 StoreOutput::Identified(Some(backups::identity_of(&self.store)))
