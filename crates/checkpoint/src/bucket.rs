@@ -20,10 +20,10 @@ use stepwise_tensor::Tensor;
 use url::Url;
 
 use crate::hedge::Hedge;
+use crate::object::{Created, Fetched, Mode, buffer};
 use crate::pacing::WriteRate;
 use crate::progress::{PIECE_BYTES, Progress};
 use crate::skew;
-use crate::store::{Created, Fetched, Mode, buffer};
 
 /// How long the S3 client goes on retrying a request that fails.
 const RETRY_FOR: Duration = Duration::from_secs(10);

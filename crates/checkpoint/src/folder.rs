@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use stepwise_protocol::StoreIdentity;
 
 use crate::error::Away;
-use crate::store::{Created, Fetched, MAX_RECORD_BYTES, Mode, buffer};
+use crate::object::{Created, Fetched, MAX_RECORD_BYTES, Mode, buffer};
 use crate::stride::Disk;
 use crate::watchdog::{Watchdog, note_progress};
 use crate::{direct, identity};

@@ -24,12 +24,14 @@ use super::history::Request;
 use super::keeps::KeepEdit;
 use super::lineage::Lineage;
 use super::lives::LifeEdit;
+use super::machines::{MachineEntry, Presence};
 use super::manifest::{Archive, Serial, Token};
+use super::metadata::Metadata;
 use super::packed::Packed;
 use super::saving::SavingEdit;
 use super::shard_versions::ShardSubset;
-use super::workspace::{Activity, Metadata, Upload, Witness};
-use super::{MachineEntry, Presence};
+use super::uploads::Upload;
+use super::witnesses::{Activity, Witness};
 
 /// One decision about the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use stepwise_protocol::{Part, StepNumber, VariableId};
 
 use super::catalog::{Declaration, Entry, SavedState, SavedVariable};
 use super::manifest::{Serial, history_path};
-use super::workspace::Metadata;
+use super::metadata::Metadata;
 
 impl SavedVariable {
     /// All of its rows.
@@ -200,6 +200,15 @@ impl Metadata {
         variables.filter(|(id, saved)| {
             self.catalog.get(id).is_none_or(|entry| entry.name() != saved.declaration.variable.name)
         })
+    }
+
+    /// The variables that have the names of those of a checkpoint which were replaced. A loss that goes back to it undoes them.
+    pub fn replacements_since(&self, checkpoint: &SavedState) -> impl Iterator<Item = VariableId> {
+        let replaced = self
+            .drops
+            .last_of_each()
+            .filter(|it| it.was_replaced && checkpoint.variables.contains_key(&it.variable));
+        replaced.filter_map(|it| self.variable(&it.name).map(|(id, _)| id).filter(|&id| id != it.variable))
     }
 
     /// Makes a checkpoint the base. An interim checkpoint lasts only until the next, and pushes no other out.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_protocol::{ChangeCount, StepNumber, VariableId};
 
 use super::change::Commit;
-use super::workspace::Metadata;
+use super::metadata::Metadata;
 
 /// The key that the Python package makes up for an evaluation has this in it.
 const EVALUATION: &str = "-evaluation-";

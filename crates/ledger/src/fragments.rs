@@ -17,7 +17,7 @@ use stepwise_protocol::{Part, VariableId, Version};
 use crate::catalog::{Declaration, Entry, SavedState, SavedVariable};
 use crate::layers::Layer;
 use crate::manifest::Serial;
-use crate::workspace::Metadata;
+use crate::metadata::Metadata;
 
 /// The most that a number takes in a manifest or in the log, with its punctuation.
 const NUMBER_BYTES: usize = 20;

@@ -12,7 +12,7 @@ use stepwise_program::TaskId;
 use stepwise_protocol::{ShardId, Version};
 
 use super::change::Edit;
-use super::workspace::Metadata;
+use super::metadata::Metadata;
 
 /// One copy that has been left behind.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

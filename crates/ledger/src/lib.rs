@@ -22,15 +22,22 @@ pub mod layers;
 pub mod lineage;
 pub mod lives;
 pub mod loops;
+mod machines;
 pub mod manifest;
+mod metadata;
 pub mod packed;
 pub mod part_lists;
 mod precedents;
+mod retention;
 pub mod saved;
 pub mod saving;
 pub mod sessions;
 pub mod shard_versions;
+mod stretch;
+mod undone_drops;
+mod uploads;
 pub mod variable_drops;
+mod witnesses;
 pub mod workspace;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,11 +45,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stepwise_program::{TaskId, TaskSpec};
+use stepwise_program::TaskId;
 use stepwise_protocol::client::{Allowance, Subject};
 use stepwise_protocol::{ClusterId, ShardId, StoreId, StoreIdentity, WorkspaceId};
 
-use self::agents::Agents;
 use self::change::{Change, Edit};
 use self::drops::PastDrops;
 use self::fragments::Fragment;
@@ -50,6 +56,7 @@ use self::history::History;
 pub use self::invariants::Branch;
 use self::lineage::Lineage;
 use self::lives::{LifeEdit, Lives};
+pub use self::machines::{MachineEntry, Presence};
 use self::manifest::{Serial, Token, stem_of_name};
 use self::saving::{Repair, SavingEdit};
 use self::workspace::WorkspaceState;
@@ -122,38 +129,6 @@ pub struct Ledger {
     recovering: BTreeMap<String, History>,
     /// The variables and checkpoints of the next workspace to be added, which are too large for one record.
     incoming_fragments: Vec<Arc<[Fragment]>>,
-}
-
-/// A machine that has joined at some time.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct MachineEntry {
-    /// The name that its agent was started with.
-    pub name: String,
-    /// By task index.
-    pub tasks: Vec<TaskSpec>,
-    /// Whether it is kept in reserve, for when other machines fail.
-    pub spare: bool,
-    /// The operator's label for the machines that may fail together with it.
-    pub zone: String,
-    /// Whether an operator wants all shards and work moved off it.
-    pub draining: bool,
-    /// Whether a new leader should expect it.
-    pub presence: Presence,
-    /// The lives of the agents that have come under its name.
-    pub agents: Agents,
-}
-
-/// Whether a new leader should expect a machine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Presence {
-    /// It was connected when the log last heard of it.
-    Present,
-    /// It has been lost, and may come back.
-    Away,
-    /// Its name now belongs to a machine with other tasks.
-    Retired,
-    /// It has been away for so long, with no shard, that nothing counts on it. It keeps its id, should it come back after all.
-    Forgotten,
 }
 
 /// Names a record: its place among those accepted, and the coordinator that wrote it.

@@ -15,7 +15,7 @@ use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::lost_steps::{LostSeries, LostStretch, join_key, split_key};
 use twox_hash::XxHash3_128;
 
-use super::history::{Request, RunId, Stretch};
+use super::stretch::{Request, RunId, Stretch};
 
 /// A [`Stretch`] in a compact form, in which keys that count upwards take little room.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

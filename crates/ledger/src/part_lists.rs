@@ -8,7 +8,7 @@ use stepwise_protocol::{Part, VariableId};
 
 use crate::catalog::{Declaration, SavedVariable};
 use crate::layers::Layer;
-use crate::workspace::Metadata;
+use crate::metadata::Metadata;
 
 /// Parts that were written together, and never change.
 #[derive(Clone, Debug, PartialEq)]

@@ -9,11 +9,9 @@ use stepwise_protocol::client::DamagedPart;
 use stepwise_protocol::{ShardId, StepNumber, Ticket, VariableId, Version};
 
 use super::catalog::SavedState;
-use super::change::RollBack;
 use super::manifest::Serial;
+use super::metadata::Metadata;
 use super::shard_versions::ShardVersions;
-use super::workspace::Metadata;
-use crate::workspace::WorkspaceState;
 
 /// The workspace between two commits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,8 +28,7 @@ pub struct Cut {
 
 impl Cut {
     /// The workspace as it is now, which these pins keep on the shards.
-    pub fn of(state: &WorkspaceState, pins: Vec<Ticket>) -> Self {
-        let metadata = &state.metadata;
+    pub fn of(metadata: &Metadata, pins: Vec<Ticket>) -> Self {
         let versions = metadata.catalog.iter().map(|(&id, entry)| (id, entry.version)).collect();
         let shard_versions =
             metadata.catalog.iter().map(|(&id, entry)| (id, entry.shard_versions.clone())).collect();
@@ -44,10 +41,10 @@ impl Cut {
     }
 
     /// Follows a rollback that lost nothing. Says whether the state that this cut names is still there.
-    pub fn renew(&mut self, state: &WorkspaceState, pins: Vec<Ticket>) -> bool {
-        let mut renewed = Self::of(state, pins);
+    pub fn renew(&mut self, metadata: &Metadata, pins: Vec<Ticket>) -> bool {
+        let mut renewed = Self::of(metadata, pins);
         renewed.versions.retain(|id, _| self.versions.contains_key(id));
-        std::mem::replace(self, renewed).head == state.metadata.head
+        std::mem::replace(self, renewed).head == metadata.head
     }
 
     /// Follows a reshard, which gave a value a new version. Says whether the state that this cut names is still there.
@@ -140,7 +137,7 @@ impl Saving {
         let is_sound = |state: &Arc<SavedState>| self.damage_in(state).is_none();
         let is_usable =
             fallback.checkpoint.is_none() || metadata.checkpoint(fallback.checkpoint).is_some_and(is_sound);
-        let is_needed = !metadata.base().is_none_or(is_sound) || !metadata.lost_replacements(self).is_empty();
+        let is_needed = !metadata.base().is_none_or(is_sound) || !self.lost_replacements(metadata).is_empty();
         (is_usable && is_needed).then_some(fallback)
     }
 
@@ -151,6 +148,14 @@ impl Saving {
             None => metadata.catalog[&variable].declaration.first_parts_for(&[rows]),
         };
         !self.damaged.is_empty() && parts().iter().any(|part| self.damaged.contains_key(&part.path))
+    }
+
+    /// The replacements since the base checkpoint that cannot be loaded.
+    pub(crate) fn lost_replacements(&self, metadata: &Metadata) -> Vec<VariableId> {
+        let replacements = metadata.base().into_iter().flat_map(|base| metadata.replacements_since(base));
+        replacements
+            .filter(|&id| self.has_damaged_rows(metadata, id, 0..metadata.catalog[&id].sharding().rows))
+            .collect()
     }
 
     /// By path.
@@ -235,13 +240,11 @@ impl Saving {
         self.damaged.retain(|path, _| needed.contains(path.as_str()));
     }
 
-    /// Follows a rollback that is about to give every variable in `metadata` the new `version`.
-    pub(super) fn note_rollback(&mut self, rollback: &RollBack, metadata: &Metadata, version: Version) {
+    /// Follows a rollback that is about to give every variable in `metadata` the new `version`. It `is_known` if those are the saved versions' values.
+    pub(super) fn note_rollback(&mut self, metadata: &Metadata, version: Version, is_known: bool) {
         self.forget_progress();
         self.restore_point = version.ticket;
         self.restored_cut = self.base_cut.take();
-        // After a rollback that is not exact, the log may not know what its versions have come to name.
-        let is_known = rollback.exact && rollback.checkpoint == metadata.base;
         let entries = metadata.catalog.iter().filter(|_| is_known);
         self.restored = (version, entries.map(|(&id, entry)| (id, entry.saved)).collect());
     }

@@ -157,7 +157,7 @@ impl Snapshots {
         let snapshot = Snapshot {
             pinned: listed.map_or(Pinned::All, Pinned::Rows),
             connection: caller.connection,
-            cut: Arc::new(Cut::of(cx.state(self.id), present.to_vec())),
+            cut: Arc::new(Cut::of(cx.metadata(self.id), present.to_vec())),
             used_at: cx.now,
         };
         self.reads.snapshots.insert(id, snapshot);
@@ -198,7 +198,7 @@ impl Snapshots {
         let found =
             cx.metadata(self.id).variable(name).filter(|(_, it)| is_expected(&it.declaration.variable));
         let Some((variable, _)) = found else { return Ok(Some(Reply::Done)) };
-        let source = (Arc::new(Cut::of(cx.state(self.id), present)), Pinned::Nothing);
+        let source = (Arc::new(Cut::of(cx.metadata(self.id), present)), Pinned::Nothing);
         self.begin_read(cx, budget, reader, source, variable, rows).map(|()| None)
     }
 
@@ -323,10 +323,10 @@ impl Snapshots {
     pub(super) fn void_reads(&mut self, cx: &Context, is_loss: bool, present: &[Ticket]) -> Vec<Voided> {
         let mut voided = Vec::new();
         self.reads.snapshots.retain(|_, snapshot| {
-            !is_loss && Arc::make_mut(&mut snapshot.cut).renew(cx.state(self.id), present.to_vec())
+            !is_loss && Arc::make_mut(&mut snapshot.cut).renew(cx.metadata(self.id), present.to_vec())
         });
         for mut read in std::mem::take(&mut self.reads.under_way) {
-            if !is_loss && Arc::make_mut(&mut read.cut).renew(cx.state(self.id), present.to_vec()) {
+            if !is_loss && Arc::make_mut(&mut read.cut).renew(cx.metadata(self.id), present.to_vec()) {
                 self.reads.under_way.push(Read { chore_batch: None, ..read });
             } else {
                 voided.push(Voided { session: read.session, caller: read.caller, error: snapshot_gone() });

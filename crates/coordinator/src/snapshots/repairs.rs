@@ -67,7 +67,7 @@ impl Snapshots {
             return;
         }
         self.repair_timer.note_try(cx.now);
-        let mut cut = Cut::of(state, present(cx));
+        let mut cut = Cut::of(&state.metadata, present(cx));
         cut.versions.retain(|variable, _| !absent.contains(variable));
         if cut.versions.keys().any(|&variable| is_damaged(state, variable)) || would_bring_back_damage(state)
         {

@@ -33,7 +33,7 @@ impl Snapshots {
     ) -> Stage {
         let stage = std::mem::replace(&mut self.saves.queue[0].stage, Stage::Waiting);
         self.abandon_stage(cx, durability, stage);
-        let cut = Cut::of(cx.state(self.id), present.to_vec());
+        let cut = Cut::of(cx.metadata(self.id), present.to_vec());
         self.saves.queue.iter_mut().for_each(|save| save.cut = cut.clone());
         Stage::Waiting
     }
@@ -153,7 +153,7 @@ impl Snapshots {
         }
         for mut save in std::mem::take(&mut self.saves.queue) {
             let Some((session, caller)) = save.caller else { continue };
-            if !is_loss && save.cut.renew(cx.state(self.id), present.to_vec()) {
+            if !is_loss && save.cut.renew(cx.metadata(self.id), present.to_vec()) {
                 self.saves.queue.push_back(Save { stage: Stage::Waiting, ..save });
             } else {
                 let error = Error::Checkpoint("the workspace rolled back during the save".into());

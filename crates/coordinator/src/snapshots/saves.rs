@@ -86,7 +86,7 @@ impl Snapshots {
         if self.saves.queue.is_empty() {
             self.saves.store = StoreWatch::new(cx.now);
         }
-        let cut = Cut::of(cx.state(self.id), present.to_vec());
+        let cut = Cut::of(cx.metadata(self.id), present.to_vec());
         let save = Save::new(Some((session, caller)), purpose, cut, cx.now).kept_as(keeping);
         self.saves.queue.push_back(Save { user: user.map(Into::into), ..save });
         Ok(())
@@ -400,7 +400,7 @@ impl Snapshots {
         // Cuts must not go back in time along the queue.
         let (position, cut) = match self.saves.queue.front() {
             Some(waiting) if speedup > MOST_GROWTH => (0, waiting.cut.clone()),
-            _ => (self.saves.queue.len(), Cut::of(cx.state(self.id), present.to_vec())),
+            _ => (self.saves.queue.len(), Cut::of(cx.metadata(self.id), present.to_vec())),
         };
         let next = Save::new(save.caller, save.purpose, cut, cx.now).kept_as(save.keeping);
         self.saves

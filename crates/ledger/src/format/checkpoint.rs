@@ -1,13 +1,14 @@
-//! The stored form of checkpoints, and of the parts that hold their rows.
+//! The stored form of checkpoints.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::keeps::Fork;
-use stepwise_protocol::{Part, Rewrite, StepNumber, VariableId, Version};
+use stepwise_protocol::{StepNumber, VariableId, Version};
 
-use super::index::{Indexes, Resolver, StoredPlace};
+use super::index::Indexes;
+use super::parts::StoredLayer;
 use super::variable::{Declarations, StoredVariable};
 use super::{Flaw, decode_all};
 use crate::catalog::{Declaration, SavedState, SavedVariable};
@@ -36,38 +37,11 @@ struct StoredValue {
     layers: Vec<usize>,
 }
 
-/// What one save wrote of one variable. A part need not be read, and may be gone, if later layers rewrite all its span.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct StoredLayer {
-    serial: String,
-    /// The start and end of each range that needs no earlier layer, and whether the parts hold every row of it.
-    rewritten: Vec<(usize, usize, bool)>,
-    /// What the paths of its parts start with.
-    prefix: String,
-    /// The rest of each part's path, the start and end of its span, its bytes and its checksum.
-    parts: Vec<(String, usize, usize, u64, u64)>,
-    /// Where its ranges and parts are, if they are not here. Since version 6.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    index: Option<StoredPlace>,
-}
-
 /// The layers of all a manifest's checkpoints. They share most of them, so each is stored once.
 #[derive(Default)]
 pub(super) struct LayerTable {
     positions: BTreeMap<(VariableId, Serial), usize>,
     layers: Vec<Arc<Layer>>,
-}
-
-/// A safetensors file of rows.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct StoredPart {
-    path: String,
-    /// The start and end of a range that covers its rows.
-    span: (usize, usize),
-    bytes: u64,
-    checksum: u64,
 }
 
 /// The checkpoints that outlast newer ones, by their serial numbers.
@@ -161,59 +135,8 @@ impl LayerTable {
     pub fn finish(self, indexes: &Indexes) -> Vec<StoredLayer> {
         let store = |layer: Arc<Layer>| match indexes.place_of(&layer.parts) {
             None => StoredLayer::new(layer.serial, &layer.rewritten, &layer.parts),
-            index => StoredLayer { index, ..StoredLayer::new(layer.serial, &[], &[]) },
+            Some(place) => StoredLayer::at(layer.serial, place),
         };
         self.layers.into_iter().map(store).collect()
-    }
-}
-
-impl StoredLayer {
-    pub fn new(serial: Serial, rewritten: &[Rewrite], parts: &[Part]) -> Self {
-        let folder = parts.first().and_then(|part| Some(&part.path[..=part.path.rfind('/')?]));
-        let prefix =
-            folder.filter(|folder| parts.iter().all(|part| part.path.starts_with(folder))).unwrap_or("");
-        let store = |Part { path, span, bytes, checksum }: &Part| {
-            (path[prefix.len()..].into(), span.start, span.end, *bytes, *checksum)
-        };
-        Self {
-            serial: serial.to_string(),
-            rewritten: rewritten.iter().map(|it| (it.rows.start, it.rows.end, it.is_dense)).collect(),
-            prefix: prefix.into(),
-            index: None,
-            parts: parts.iter().map(store).collect(),
-        }
-    }
-
-    pub fn resolve(&self, resolver: &mut Resolver) -> Result<Arc<Layer>, Flaw> {
-        let layer = self.index.as_ref().map_or_else(|| self.load(), |place| resolver.resolve(place))?;
-        layer.is_well_formed().then(|| Arc::new(layer)).ok_or("the ranges of a layer overlap".into())
-    }
-
-    /// Its parts may overlap, since a first value has this form in an index.
-    pub fn load(&self) -> Result<Layer, Flaw> {
-        let load_range = |&(start, end, is_dense)| Rewrite { rows: start..end, is_dense };
-        let load_part = |&(ref name, start, end, bytes, checksum): &(String, _, _, _, _)| Part {
-            path: [self.prefix.as_str(), name].concat(),
-            span: start..end,
-            bytes,
-            checksum,
-        };
-        Ok(Layer {
-            serial: self.serial.parse()?,
-            rewritten: self.rewritten.iter().map(load_range).collect(),
-            parts: self.parts.iter().map(load_part).collect(),
-            since: None,
-        })
-    }
-}
-
-impl StoredPart {
-    pub fn new(Part { path, span, bytes, checksum }: &Part) -> Self {
-        Self { path: path.clone(), span: (span.start, span.end), bytes: *bytes, checksum: *checksum }
-    }
-
-    pub fn load(self) -> Part {
-        let Self { path, span: (start, end), bytes, checksum } = self;
-        Part { path, span: start..end, bytes, checksum }
     }
 }

@@ -1,20 +1,16 @@
 //! Indexes: files that hold lists of parts, so that each manifest need not repeat them. Since version 6.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use stepwise_protocol::Part;
 
-use super::checkpoint::StoredLayer;
+use super::parts::{StoredLayer, StoredPlace};
 use super::{Flaw, decode, encode};
 use crate::layers::Layer;
-use crate::manifest::{Serial, index_path};
+use crate::manifest::Serial;
+use crate::metadata::Metadata;
 use crate::part_lists::{ListKey, PartList, key_of};
-use crate::workspace::Metadata;
-
-/// The serial number of an index, and a position in it.
-#[derive(Serialize, Deserialize)]
-pub(super) struct StoredPlace(String, usize);
 
 /// The lists that are in indexes, and where.
 #[derive(Debug, Default)]
@@ -60,12 +56,6 @@ impl Indexes {
     }
 }
 
-impl StoredPlace {
-    pub fn path(&self, folder: &str) -> Result<String, Flaw> {
-        Ok(index_path(folder, self.0.parse()?))
-    }
-}
-
 /// Finds the lists that a manifest refers to.
 pub(super) struct Resolver {
     folder: String,
@@ -78,6 +68,11 @@ impl Resolver {
     pub fn new(folder: &str, files: BTreeMap<String, Vec<u8>>) -> Self {
         let indexes = files.into_iter().map(|(path, bytes)| (path, decode("index", &bytes))).collect();
         Self { folder: folder.into(), indexes, lack: None }
+    }
+
+    pub fn layer(&mut self, stored: &StoredLayer) -> Result<Arc<Layer>, Flaw> {
+        let layer = stored.index.as_ref().map_or_else(|| stored.load(), |place| self.resolve(place))?;
+        layer.is_well_formed().then(|| Arc::new(layer)).ok_or("the ranges of a layer overlap".into())
     }
 
     /// An empty list stands in for one whose index is lacking.

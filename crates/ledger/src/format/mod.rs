@@ -17,6 +17,7 @@ mod checkpoint;
 mod fence;
 mod history;
 mod index;
+mod parts;
 #[cfg(test)]
 mod tests;
 mod variable;

@@ -13,8 +13,8 @@ use stepwise_protocol::keeps::Provenance;
 use stepwise_tensor::{DType, Tensor};
 
 use super::Flaw;
-use super::checkpoint::StoredPart;
-use super::index::{Indexes, Resolver, StoredPlace};
+use super::index::{Indexes, Resolver};
+use super::parts::{StoredPart, StoredPlace};
 use crate::catalog::Declaration;
 
 /// Gathers the declarations of a manifest, so that each is stored once however many checkpoints have it.

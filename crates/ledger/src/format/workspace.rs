@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use stepwise_protocol::client::BegunLoop;
 use stepwise_protocol::{Generation, StepNumber, VariableId, Version};
 
-use super::checkpoint::{LayerTable, StoredCheckpoint, StoredFork, StoredKeeps, StoredLayer};
+use super::checkpoint::{LayerTable, StoredCheckpoint, StoredFork, StoredKeeps};
 use super::index::{Indexes, Resolver};
+use super::parts::StoredLayer;
 use super::variable::{Declarations, StoredDeclaration, StoredVariable};
 use super::{Flaw, decode, decode_all, encode};
 use crate::catalog::Entry;
@@ -292,7 +293,7 @@ pub fn encode_manifest_with(metadata: &Metadata, reserved: StepNumber, indexes: 
 /// Every reserved step number counts as used, since a client may have seen it. Shards have no versions or standbys.
 fn load(stored: StoredManifest, resolver: &mut Resolver) -> Result<Metadata, Flaw> {
     let declarations: Vec<_> = decode_all(stored.declarations, |it| it.resolve(resolver))?;
-    let layers: Vec<_> = decode_all(stored.layers, |it| it.resolve(resolver))?;
+    let layers: Vec<_> = decode_all(stored.layers, |it| resolver.layer(&it))?;
     let load_entry = |StoredEntry { variable, copies }| {
         let (id, declaration, homes) = variable.load(&declarations)?;
         Ok((id, Entry { copies, ..Entry::new(declaration, homes, Version::default()) }))

@@ -210,7 +210,9 @@ impl WorkspaceState {
         self.begin_epoch();
         let version = self.load_version();
         self.evaluations = Evaluations::default();
-        self.saving.note_rollback(rollback, &self.metadata, version);
+        // After a rollback that is not exact, the log may not know what its versions have come to name.
+        let is_known = rollback.exact && rollback.checkpoint == self.metadata.base;
+        self.saving.note_rollback(&self.metadata, version, is_known);
         let metadata = &mut self.metadata;
         assert!(rollback.generation > metadata.generation, "generations only grow");
         metadata.generation = rollback.generation;

@@ -1,7 +1,7 @@
 //! One workspace in the ledger.
 
 mod edits;
-mod metadata;
+mod outside_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -9,22 +9,24 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stepwise_program::{Homes, MachineId};
-use stepwise_protocol::client::{Loss, SessionId};
+use stepwise_protocol::client::Loss;
 use stepwise_protocol::lost_steps::LostStretch;
 use stepwise_protocol::upload::UploadId;
-use stepwise_protocol::{ChangeCount, Epoch, Generation, Incarnation, StepNumber, Ticket, VariableId};
+use stepwise_protocol::{ChangeCount, Epoch, Generation, StepNumber, Ticket, VariableId};
 
-pub use self::metadata::{LossEntry, Metadata, Run};
+use self::outside_writes::OwedManifest;
 use super::evaluations::Evaluations;
 use super::fetches::KeptFetches;
 use super::history::{History, Request, RunId};
 use super::lagging::LaggingCopies;
-use super::loops::OwedManifest;
 use super::manifest::Serial;
+pub use super::metadata::{LossEntry, Metadata, Run};
 use super::packed::Series;
 use super::precedents::Precedents;
 use super::saving::Saving;
 use super::sessions::Sessions;
+pub use super::uploads::Upload;
+pub use super::witnesses::{Activity, Witness};
 
 /// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
 pub const KEPT_BYTES_A_STEP: usize = 68 << 10;
@@ -96,37 +98,6 @@ pub struct WorkspaceState {
     pub precedents: Precedents,
     /// If it was recovered from the store, where its shards were in the cluster before. They are known to have fitted there.
     pub former_homes: Arc<BTreeMap<VariableId, Homes>>,
-}
-
-/// An upload that has not ended, and whose parts are therefore kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Upload {
-    /// Names its folder.
-    pub serial: Serial,
-    /// The session that began it.
-    pub session: SessionId,
-    /// Its size, as the client first gave it.
-    pub bytes: u64,
-}
-
-/// One life of an agent, whose memory no old disk can undo.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Witness {
-    /// The agent's machine.
-    pub machine: MachineId,
-    /// Which start of the agent it is. A later one remembers nothing.
-    pub incarnation: Incarnation,
-}
-
-/// Whether steps could commit without the store's showing it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Activity {
-    /// No: the next step will wait for a manifest.
-    Resting,
-    /// A step is waiting for one newer than this.
-    Waking(Serial),
-    /// Yes: steps commit without waiting for the store.
-    Busy,
 }
 
 impl WorkspaceState {
@@ -212,7 +183,7 @@ impl WorkspaceState {
     }
 
     /// Whether recovery from the store would lack this step or an earlier one of its run, and yet bring back a
-    /// checkpoint that comes after that one. Or whether it would hide such a step from a [loop](super::loops).
+    /// checkpoint that comes after that one. Or whether it would hide such a step from a [loop](outside_writes).
     ///
     /// Rule: no step is heard of while its run's last could be forgotten with no loss to cover it. It would seem to
     /// have gone ahead of a step that never committed.

@@ -182,4 +182,9 @@ impl Metadata {
     pub fn is_stale(&self, acknowledged: Generation) -> bool {
         self.last_loss() > acknowledged
     }
+
+    /// Notes that this was read from a backup, so that any write may have followed it.
+    pub fn note_read_from_backup(&mut self) {
+        self.loops.last_outside_write = self.head.next();
+    }
 }

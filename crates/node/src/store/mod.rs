@@ -1,0 +1,242 @@
+//! A task's threads for the checkpoint store. They start with the first request, so most tasks never have one.
+
+mod files;
+mod reads;
+#[cfg(test)]
+mod tests;
+mod writes;
+
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::sync::{Arc, Weak, mpsc};
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use stepwise_checkpoint::Store;
+use stepwise_data::{HeaderCache, HeaderRoom, TensorRows};
+use stepwise_protocol::control::{ChoreError, StoreShare};
+use stepwise_protocol::{Part, Piece, StoreIdentity, without_file_names};
+use stepwise_worker::PartId;
+use tokio::runtime::Runtime;
+
+use self::reads::Read;
+use self::writes::Write;
+use super::intake::Intake;
+use super::store_shares::{SHARE_POLL, StoreShares, folder_of};
+
+type Niceness = i32;
+/// Steps come before saves. But they are waiting for loads, which must not starve on a busy machine.
+const WRITING: Niceness = 10;
+const READING: Niceness = 0;
+
+/// The parts that are being read take no more than this share of the task's memory, or the least if that is more.
+const READING_SHARE: u64 = 8;
+/// The memory that a task may use for parts that are being read, however small the task is.
+const LEAST_READING_BYTES: u64 = 32 << 20;
+
+/// The large parts that are being written take no more than this many times as much: once for saves, and once for imports.
+const WRITING_ALLOWANCES: u64 = 2;
+
+/// How often a part that waits behind other workspaces' is looked at again, in case those are overdue.
+const OVERDUE_POLL: Duration = Duration::from_millis(250);
+
+pub(super) enum Outcome {
+    Written(PartId, Result<Part, ChoreError>),
+    Read(PartId, Result<Piece, ChoreError>),
+    FileRead(u64, Result<TensorRows, ChoreError>),
+}
+
+/// With its request's folder and when it began, if it had waited for its turn in an [`Intake`].
+type Timed = (Option<(String, Instant)>, Outcome);
+
+/// A try's folder, when it began, and how it ended.
+type Tried = (String, Instant, Result<(), ChoreError>);
+
+pub(super) struct StoreThreads {
+    location: String,
+    identity: Option<StoreIdentity>,
+    store: Option<Arc<Store>>,
+    runtimes: BTreeMap<Niceness, Runtime>,
+    outcomes: (mpsc::Sender<Timed>, mpsc::Receiver<Timed>),
+    tries: (mpsc::Sender<Tried>, mpsc::Receiver<Tried>),
+    /// The chores bound this, and so both channels.
+    outstanding: usize,
+    intake: Intake<Read>,
+    /// The reads that have begun.
+    reading: Vec<Read>,
+    /// Who waits for each part of an upload. Thousands of small shards may all want the same, and it is read once for them.
+    upload_readers: HashMap<Part, Vec<PartId>>,
+    large_writes: Intake<Write>,
+    /// The large writes that have begun, and their sizes.
+    writing: Vec<(PartId, u64)>,
+    /// The writes that went at once, with their users and sizes.
+    small_writes: Vec<(PartId, Option<u32>, u64)>,
+    /// What one user's may take. Any more wait among the large ones.
+    most_small_bytes: u64,
+    /// The bytes a second at which each part is sent, while saves give way to steps.
+    write_rate: Option<f64>,
+    shares: StoreShares,
+    /// Until then a request may be waiting for its share, and not for another request to end.
+    shared_until: Option<Instant>,
+    /// By the folder that a warm start writes to, and the path of its file. Another warm start reads the header afresh.
+    headers: HashMap<(String, String), Weak<HeaderCache>>,
+    /// What those take, for each user.
+    header_rooms: HashMap<Option<u32>, Weak<HeaderRoom>>,
+    /// Outcomes that came with another's.
+    settled: VecDeque<Outcome>,
+    waker: Waker,
+}
+
+impl StoreThreads {
+    /// They wake `waker` after each outcome.
+    pub(super) fn new(waker: Waker, memory_bytes: u64) -> Self {
+        let (location, runtimes, reading, upload_readers, headers, settled) = Default::default();
+        let reading_bytes = LEAST_READING_BYTES.max(memory_bytes / READING_SHARE);
+        Self {
+            location,
+            identity: None,
+            store: None,
+            runtimes,
+            outcomes: mpsc::channel(),
+            tries: mpsc::channel(),
+            outstanding: 0,
+            intake: Intake::with_tries(reading_bytes),
+            reading,
+            upload_readers,
+            large_writes: Intake::new(WRITING_ALLOWANCES * reading_bytes),
+            writing: Vec::new(),
+            small_writes: Vec::new(),
+            most_small_bytes: reading_bytes,
+            write_rate: None,
+            shares: StoreShares::default(),
+            shared_until: None,
+            headers,
+            header_rooms: HashMap::new(),
+            settled,
+            waker,
+        }
+    }
+
+    pub(super) fn locate(&mut self, location: String) {
+        if location != self.location {
+            (self.location, self.store) = (location, None);
+        }
+    }
+
+    pub(super) fn expect(&mut self, identity: StoreIdentity) {
+        self.identity = Some(identity);
+        self.store = None;
+    }
+
+    pub(super) fn share(&mut self, share: StoreShare) {
+        let now = Instant::now();
+        self.shares.set(share, now);
+        self.shared_until = Some(now + StoreShare::LEASE);
+    }
+
+    pub(super) fn set_write_rate(&mut self, bytes_a_second: Option<f64>) {
+        self.write_rate = bytes_a_second;
+    }
+
+    /// How soon [`Self::resume`] must be called, if it must.
+    pub(super) fn delay(&self) -> Option<Duration> {
+        let has_waiting = self.intake.has_waiting() || self.large_writes.has_waiting();
+        let may_pass = self.intake.may_be_passed() || self.large_writes.may_be_passed();
+        (has_waiting && self.shared_until.is_some())
+            .then_some(SHARE_POLL)
+            .or(may_pass.then_some(OVERDUE_POLL))
+    }
+
+    /// Begins the requests that have waited long enough for their shares, or behind overdue ones.
+    pub(super) fn resume(&mut self) -> io::Result<()> {
+        if self.shared_until.is_none() && self.delay().is_none() {
+            return Ok(());
+        }
+        self.shared_until.take_if(|until| *until <= Instant::now());
+        self.begin_reads()?;
+        self.begin_large_writes()
+    }
+
+    /// Whether any outcome is still to be taken.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.outstanding > 0
+    }
+
+    /// Call it until there is none, since the waker does not wake for them all.
+    pub(super) fn take_outcome(&mut self) -> io::Result<Option<Outcome>> {
+        self.take_tries()?;
+        if let Some(outcome) = self.settled.pop_front() {
+            return Ok(Some(outcome));
+        }
+        let Some((admitted, outcome)) = self.is_awaited().then(|| self.outcomes.1.try_recv().ok()).flatten()
+        else {
+            return Ok(None);
+        };
+        self.outstanding -= 1;
+        admitted.iter().for_each(|(folder, began)| self.shares.note_ended(folder, *began, Instant::now()));
+        match (admitted, &outcome) {
+            (None, Outcome::Written(id, _)) => self.small_writes.retain(|(other, ..)| other != id),
+            (None, _) | (_, Outcome::FileRead(..)) => {}
+            (Some((folder, began)), Outcome::Read(id, piece)) => {
+                self.read_ended(&folder, began, id, piece)?;
+                return Ok(self.settled.pop_front());
+            }
+            (Some((folder, began)), Outcome::Written(id, part)) => {
+                self.write_ended(&folder, began, id, part)?
+            }
+        }
+        Ok(Some(outcome))
+    }
+
+    fn store(&mut self) -> Result<Arc<Store>, ChoreError> {
+        match &self.store {
+            Some(store) => Ok(store.clone()),
+            None => {
+                Ok(self.store.insert(Arc::new(Store::open(&self.location)?.expecting(self.identity))).clone())
+            }
+        }
+    }
+
+    fn runtime(&mut self, niceness: Niceness) -> io::Result<&Runtime> {
+        Ok(match self.runtimes.entry(niceness) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(start_runtime(niceness)?),
+        })
+    }
+
+    fn spawn(
+        &mut self,
+        niceness: Niceness,
+        admitted: Option<String>,
+        request: impl Future<Output = Outcome> + Send + 'static,
+    ) -> io::Result<()> {
+        let (outcomes, waker) = (self.outcomes.0.clone(), self.waker.clone());
+        admitted.iter().for_each(|folder| self.shares.note_begun(folder.clone()));
+        self.runtime(niceness)?.spawn(async move {
+            // It fails only when the process is on its way out.
+            let _ = outcomes.send((admitted.map(|folder| (folder, Instant::now())), request.await));
+            waker.wake();
+        });
+        self.outstanding += 1;
+        Ok(())
+    }
+}
+
+/// What the request for `path` is told when it fails along with one of `folder`. The names of files tell of steps and rows.
+fn shared_failure(folder: &str, why: &str, path: &str) -> ChoreError {
+    ChoreError::Store(if folder_of(path) == folder { why.into() } else { without_file_names(why) })
+}
+
+fn start_runtime(niceness: Niceness) -> io::Result<Runtime> {
+    // One thread receives about a gigabyte a second, which is less than a load may be offered.
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(if niceness == READING { 4 } else { 1 })
+        .thread_name("store")
+        // If the system will not have it so, saves are merely less polite.
+        .on_thread_start(move || {
+            let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), niceness);
+        })
+        .enable_all()
+        .build()
+}
