@@ -17,9 +17,10 @@ use super::fence::identity::Identification;
 use super::fence::regression::note_regression;
 use super::findings::distrust_log;
 use super::garbage::tombstones::Tombstones;
-use super::reconcile::audit::{self, Gaps};
+use super::reconcile::audit;
+use super::reconcile::gaps::Gaps;
 use super::reconcile::strays::Strays;
-use super::recovery::Recovery;
+use super::recover::Recovery;
 use super::replies::gate::{self, Awaited};
 use super::replies::memos::Memos;
 use crate::context::Context;
@@ -126,7 +127,7 @@ impl ClusterDurability {
                 None => _ = self.identification.advance(cx),
             };
         }
-        self.strays.on_answer(cx, &self.recovery, call, answer);
+        self.strays.on_answer(cx, self.recovery.listed(), call, answer);
         self.recovery.on_answer(cx, &self.memos, call, answer);
         self.follow_recovery(cx);
         self.tombstones.on_answer(cx, call, answer);

@@ -1,17 +1,15 @@
 //! Makes sure that what clients are told outlasts the masters' log.
 //!
 //! Raft keeps the log while a quorum of masters keeps running. It cannot help when they all return on old or empty
-//! disks, and it cannot stop a write that is already on its way to the store. This folder answers five questions:
+//! disks, and it cannot stop a write that is already on its way to the store. Each of these uses only those before it:
 //!
-//! - *Which manifest is the truth?* The one with the highest serial number, because of the `fence`. Each term starts with a
-//!   `claim`, and `recovery` then compares the log with the store, and reads the `histories` that it lacks. The `publisher`, `tombstones` and `allowances` write new ones,
-//!   and each then has a `sweep` delete what is obsolete and under none of the `leases`. `compaction` bounds the tombstones.
-//! - *Do the masters' disks lack steps that no manifest has?* The `witnesses` know. A write that follows only evaluations has a manifest too.
-//! - *Has the store gone back?* The `identity` tells of a backup that was put back, and the `audit` of what that lacks. If the log is lost too,
-//!   agents bring `memos`. A store that goes back by other means is a `regression`, and is left alone.
-//! - *Does the store hold what a manifest names?* The log is never trusted for that. An `inspection` follows each manifest,
-//!   and records what is `missing`. `strays` are what it holds and the log does not know.
-//! - *When may a reply leave?* The `gate` holds each until the store or the witnesses know what it says.
+//! - The `fence` makes the manifest with the highest serial number the truth, and leaves alone a store that has gone back.
+//! - `replies` wait at its gate until the store or the witnesses know what they say.
+//! - `garbage` is the only code that deletes.
+//! - `reconcile` finds out what the store really holds, since the log is never trusted for that. Its audit compares the manifests with the log,
+//!   and its inspections compare each manifest with its workspace's files.
+//! - The `publisher` writes each workspace's manifests, and `allowances` the cluster's.
+//! - `recover` starts each term: it claims a token, and takes in what only the store has.
 //!
 //! [`ClusterDurability`] and [`WorkspaceDurability`] own that state. Both use the [`Fence`] and the [`Gate`], and saves
 //! use the [`Audit`], so those are kept in the context.
@@ -21,10 +19,9 @@ mod cluster;
 mod fence;
 mod findings;
 mod garbage;
-mod histories;
 mod publisher;
 mod reconcile;
-mod recovery;
+mod recover;
 mod replies;
 mod workspace;
 
@@ -35,7 +32,7 @@ pub(super) use self::fence::state::Fence;
 pub(super) use self::findings::blind_generation;
 pub(super) use self::garbage::collector::Unrecorded;
 pub(super) use self::garbage::leases::Leases;
-pub(super) use self::reconcile::audit::state::Audit;
+pub(super) use self::reconcile::audit::Audit;
 pub(super) use self::reconcile::missing::{record_comparison, record_missing_parts};
 pub(super) use self::reconcile::strays::describe_orphan;
 pub(super) use self::replies::gate::Gate;

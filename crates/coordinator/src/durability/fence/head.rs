@@ -7,13 +7,13 @@ use stepwise_ledger::manifest::Serial;
 #[derive(Debug, Default)]
 pub(in crate::durability) struct Head {
     /// The address of the leader that created the highest fence.
-    pub(super) leader: String,
+    pub leader: String,
     /// That of the highest fence.
-    pub(super) lineage: Lineage,
+    pub lineage: Lineage,
     /// The highest count in a manifest of that leader's. It matters only if the log could lack that manifest.
-    pub(super) count: u64,
+    pub count: u64,
     /// A file that the store has had in its present life, and lacks.
-    pub(super) lacks: Option<String>,
+    pub lacks: Option<String>,
 }
 
 impl Head {

@@ -12,7 +12,6 @@
 //!
 //! Fences are never deleted, since a deleted one could be created again. `tests/fence_model` checks these rules.
 
-pub(super) mod claim;
 pub mod head;
 pub(super) mod identity;
 pub(super) mod regression;

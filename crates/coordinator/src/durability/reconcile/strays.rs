@@ -14,9 +14,9 @@ use stepwise_ledger::change::Change;
 use stepwise_ledger::manifest::{self, ManifestName, Serial, WORKSPACES, stem_of_folder};
 use stepwise_protocol::client::Error;
 
+use super::gaps::ByStem;
 use crate::context::Context;
 use crate::durability::fence::resign;
-use crate::durability::recovery::Recovery;
 use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::StoreCallId;
 use crate::store_jobs::{StoreCall, StoreOutput};
@@ -115,17 +115,18 @@ impl Strays {
         self.lookups.retain(|_, lookup| !matches!(lookup, Lookup::Ended(_, at) if now - *at >= STORE_RETRY));
     }
 
+    /// Takes any answer of the store's. The `recovered` manifests are those that it had at the start of the term.
     pub fn on_answer(
         &mut self,
         cx: &mut Context,
-        recovery: &Recovery,
+        recovered: &ByStem,
         call: StoreCallId,
         answer: &StoreResult,
     ) {
         if let Some((_, dropped)) = self.listing.take_if(|(awaited, _)| *awaited == call) {
             self.surveyed_at = Some(cx.now);
             match (dropped, answer) {
-                (None, Ok(StoreOutput::Listed(paths))) => self.take_folders(&cx.ledger, recovery, paths),
+                (None, Ok(StoreOutput::Listed(paths))) => self.take_folders(&cx.ledger, recovered, paths),
                 (Some(folder), Ok(StoreOutput::Listed(paths))) => note_late_files(cx, &folder, paths),
                 _ => {}
             }
@@ -144,7 +145,12 @@ impl Strays {
                         return;
                     }
                     // Recovery passes over only the manifests of workspaces that have been dropped.
-                    Some(newest) if newest.is_tombstone || recovery.has_listed(&newest) => Finding::Free,
+                    Some(newest)
+                        if newest.is_tombstone
+                            || recovered.get(stem).is_some_and(|it| it.contains(&newest)) =>
+                    {
+                        Finding::Free
+                    }
                     Some(_) => {
                         tracing::warn!(
                             stem,
@@ -166,7 +172,7 @@ impl Strays {
     }
 
     /// Chooses what to ask about, among the `paths` of all the workspaces' folders.
-    fn take_folders(&mut self, ledger: &Ledger, recovery: &Recovery, paths: &[String]) {
+    fn take_folders(&mut self, ledger: &Ledger, recovered: &ByStem, paths: &[String]) {
         let known: BTreeSet<_> = ledger.folders().map(String::as_str).collect();
         let unknown = paths.iter().filter_map(|path| path.split('/').nth(1)).filter(|it| !known.contains(it));
         let dropped = unknown.clone().filter(|folder| ledger.past_drops.tombstone_of(folder).is_some());
@@ -174,7 +180,7 @@ impl Strays {
         if !std::mem::replace(&mut self.has_all_stems, true) || !ledger.orphaned.is_empty() {
             let known: BTreeSet<_> = known.iter().map(|folder| stem_of_folder(folder)).collect();
             let stems =
-                unknown.map(stem_of_folder).filter(|it| !known.contains(it) && !recovery.has_listed_stem(it));
+                unknown.map(stem_of_folder).filter(|it| !known.contains(it) && !recovered.contains_key(*it));
             self.unknown_stems = stems.map(Into::into).chain(ledger.orphaned.keys().cloned()).collect();
         }
     }

@@ -15,7 +15,7 @@ use crate::store_jobs::{StoreCall, StoreOutput};
 const MOST_FAILED_READS: u32 = 8;
 
 #[derive(Debug, Default)]
-pub(in crate::durability) struct FailedReads {
+pub(super) struct FailedReads {
     /// For each file that failed when it was last read, how many probes have passed since its first failure.
     passed_probes: BTreeMap<String, u32>,
     /// The read of this leader's own fence that is outstanding.

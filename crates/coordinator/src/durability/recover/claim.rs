@@ -10,13 +10,12 @@ use stepwise_ledger::lives::{LifeEdit, Regression};
 use stepwise_ledger::manifest::{FENCES, MANIFESTS, ManifestName, Token, fence_path, fence_token};
 use stepwise_protocol::coverage::Probe;
 
-use super::head::Head;
-use super::regression::note_regression;
 use crate::context::Context;
+use crate::durability::fence::head::Head;
+use crate::durability::fence::regression::note_regression;
 use crate::durability::fence::yield_store;
 use crate::durability::findings::distrust_log;
-use crate::durability::reconcile::audit::state::Expected;
-use crate::durability::reconcile::audit::{self};
+use crate::durability::reconcile::gaps::{Expected, find_gaps};
 use crate::durability::replies::memos::Memos;
 use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::StoreCallId;
@@ -24,7 +23,7 @@ use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// One leader's way to its token.
 #[derive(Debug, Default)]
-pub(in crate::durability) struct Claim {
+pub(super) struct Claim {
     stage: Stage,
     /// The highest token that names a manifest, if that is above the fences.
     used: Token,
@@ -34,7 +33,7 @@ pub(in crate::durability) struct Claim {
 
 /// How a claim has ended.
 #[derive(Debug)]
-pub(in crate::durability) enum Outcome {
+pub(super) enum Outcome {
     /// The leader has created the fence of the last token in this lineage.
     Held(Lineage),
     /// The store is another cluster's, or the log cannot be trusted.
@@ -175,12 +174,12 @@ fn find_lack(ledger: &Ledger, head: &Head, paths: &[String]) -> Option<String> {
     let last = ledger.lineage.last;
     let fence = (ledger.lives.has_had(last) && head.lineage.last < last).then(|| fence_path(last));
     let hidden = ledger.lives.regression().filter(|it| it.is_hidden && !paths.contains(&it.lacks));
-    let manifest = || audit::find_gaps(ledger, &Expected::of(ledger), paths).regression;
+    let manifest = || find_gaps(ledger, &Expected::of(ledger), paths).regression;
     fence.or(hidden.map(|it| it.lacks.clone())).or_else(manifest)
 }
 
 /// Gives up a log that the store has parted from. The next coordinator recovers from the store.
-pub(in crate::durability) fn leave_lineage(cx: &mut Context) {
+pub(super) fn leave_lineage(cx: &mut Context) {
     cx.record(Change::Diverged);
     distrust_log(cx, "another lineage in the store");
 }

@@ -1,5 +1,9 @@
 //! Starts each term: claims a fencing token, compares the ledger with the store, and takes in what only the store has.
 
+mod claim;
+mod failed_reads;
+mod histories;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -13,17 +17,16 @@ use stepwise_ledger::manifest::{
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::coverage::Probe;
 
-use super::allowances::adopt_allowances;
-use super::fence::claim::{Claim, Outcome, leave_lineage};
-use super::fence::regression::note_regression;
-use super::findings::{distrust_log, record_damage};
-use super::histories::Histories;
-use super::reconcile::audit::state::Expected;
-use super::reconcile::audit::{self, Gaps};
-use super::reconcile::failed_reads::FailedReads;
-use super::replies::memos::Memos;
-use super::{STORE_RETRY, StoreResult};
+use self::claim::{Claim, Outcome, leave_lineage};
+use self::failed_reads::FailedReads;
+use self::histories::Histories;
 use crate::context::Context;
+use crate::durability::allowances::adopt_allowances;
+use crate::durability::fence::regression::note_regression;
+use crate::durability::findings::{distrust_log, record_damage};
+use crate::durability::reconcile::gaps::{ByStem, Expected, Gaps, find_gaps};
+use crate::durability::replies::memos::Memos;
+use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::StoreCallId;
 use crate::store_jobs::{StoreCall, StoreOutput};
 
@@ -43,9 +46,8 @@ pub(super) struct Recovery {
     gaps: Gaps,
     /// It is read before any manifest.
     range_tombstone: Option<RangeTombstone>,
-    /// The manifests that were listed, by stem.
-    listed: BTreeMap<String, BTreeSet<ManifestName>>,
-    /// Those of them that came back with a backup.
+    listed: ByStem,
+    /// The manifests that came back with a backup.
     backups: BTreeMap<String, ManifestName>,
     histories: Histories,
 }
@@ -118,7 +120,7 @@ impl Recovery {
         let answer = reviewed.as_ref().unwrap_or(answer);
         self.stage = match (std::mem::take(&mut self.stage), answer) {
             (Stage::ListManifests(lineage), Ok(StoreOutput::Listed(paths))) => {
-                self.gaps = audit::find_gaps(&cx.ledger, &Expected::of(&cx.ledger), paths);
+                self.gaps = find_gaps(&cx.ledger, &Expected::of(&cx.ledger), paths);
                 self.compare(cx, lineage, paths)
             }
             (
@@ -180,19 +182,14 @@ impl Recovery {
         })
     }
 
-    /// Whether this manifest was in the store when the log was compared with it.
-    pub fn has_listed(&self, name: &ManifestName) -> bool {
-        self.listed.get(&name.stem).is_some_and(|names| names.contains(name))
-    }
-
-    /// Whether any manifest or tombstone with this stem was.
-    pub fn has_listed_stem(&self, stem: &str) -> bool {
-        self.listed.contains_key(stem)
+    /// By stem, the manifests that were in the store when the log was compared with it.
+    pub fn listed(&self) -> &ByStem {
+        &self.listed
     }
 
     /// Decides from the names of the manifests whether the log is old, and which of them must be read.
     fn compare(&mut self, cx: &mut Context, lineage: Lineage, paths: &[String]) -> Stage {
-        let mut by_stem = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut by_stem = ByStem::new();
         for name in paths.iter().filter_map(|path| ManifestName::parse(path)) {
             by_stem.entry(name.stem.clone()).or_default().insert(name);
         }

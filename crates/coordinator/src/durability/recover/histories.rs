@@ -14,11 +14,11 @@ use stepwise_ledger::manifest::{self, ManifestName};
 use stepwise_ledger::packed::Packed;
 use stepwise_ledger::workspace::Metadata;
 
-use super::fence::resign;
-use super::findings::{blind_generation, record_damage, record_fragments};
-use super::reconcile::failed_reads::FailedReads;
-use super::{STORE_RETRY, StoreResult};
+use super::failed_reads::FailedReads;
 use crate::context::Context;
+use crate::durability::fence::resign;
+use crate::durability::findings::{blind_generation, record_damage, record_fragments};
+use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::StoreCallId;
 use crate::store_jobs::{StoreCall, StoreOutput};
 

@@ -1,0 +1,120 @@
+//! Lists the store's manifests, to find their [gaps](super::gaps).
+//!
+//! The leader does so every few seconds, and for each save, so that no save is acknowledged by a store that has forgotten a revocation or a drop.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stepwise_ledger::Ledger;
+use stepwise_ledger::manifest::{MANIFESTS, ManifestName};
+
+use super::gaps::{Expected, Gaps, find_gaps};
+use crate::context::Context;
+use crate::durability::{STORE_RETRY, StoreResult};
+use crate::io::StoreCallId;
+use crate::late_calls::SMALL_LISTING_NAMES;
+use crate::store_jobs::{StoreCall, StoreOutput};
+
+/// The pause after a listing, for each so many manifests in it.
+const PAUSE: Duration = Duration::from_secs(5);
+/// How many manifests in a listing earn one pause. They fill a page in S3.
+const MANIFESTS_A_PAUSE: usize = 1000;
+
+/// The listings of the manifests, for one term.
+#[derive(Debug, Default)]
+pub struct Audit {
+    listings: Vec<Listing>,
+    due_at: Duration,
+    /// Listings are numbered from 1. These are the last that has begun, the last that a save has asked for, and the last that
+    /// found no revocation or drop missing.
+    begun: u64,
+    wanted: u64,
+    passed: u64,
+    /// What the store said, if it failed the last listing.
+    failure: Option<String>,
+    /// What the next listing takes as [`Expected::littered_stems`].
+    littered_stems: BTreeSet<String>,
+}
+
+#[derive(Debug)]
+struct Listing {
+    number: u64,
+    expected: Expected,
+    call: StoreCallId,
+}
+
+impl Audit {
+    /// Asks for a listing that has not begun yet, and gives its number.
+    pub fn request(&mut self) -> u64 {
+        self.wanted = self.begun + 1;
+        self.wanted
+    }
+
+    /// Has the next listing judge whether the files of a dropped workspace with this stem may be deleted.
+    pub(in crate::durability) fn note_late_files(&mut self, stem: &str) {
+        self.littered_stems.insert(stem.into());
+    }
+
+    pub fn awaits(&self, call: StoreCallId) -> bool {
+        self.listings.iter().any(|listing| listing.call == call)
+    }
+
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.as_deref()
+    }
+}
+
+impl Context {
+    /// Whether that listing or a later one has found every revocation and drop in the store. A leader that has been fenced
+    /// out cannot mend it, and acknowledges nothing anyway.
+    pub fn has_passed_audit(&self, number: u64) -> bool {
+        !has_cluster_records(&self.ledger) || self.fence.error().is_some() || self.audit.passed >= number
+    }
+}
+
+/// Begins a listing if one is due.
+pub(in crate::durability) fn advance(cx: &mut Context) {
+    let audit = &cx.audit;
+    let is_wanted = audit.wanted > audit.begun && !cx.has_passed_audit(audit.wanted);
+    let is_due = audit.listings.is_empty() && cx.now >= audit.due_at;
+    if (is_wanted || is_due) && cx.fence.token().is_some() {
+        begin_listing(cx);
+    }
+}
+
+fn begin_listing(cx: &mut Context) {
+    let littered_stems = std::mem::take(&mut cx.audit.littered_stems);
+    let expected = Expected { littered_stems, ..Expected::of(&cx.ledger) };
+    let is_small = expected.manifests.len() + expected.drops.len() <= SMALL_LISTING_NAMES;
+    let call = cx.read_store(None, StoreCall::List(MANIFESTS.into()), is_small);
+    cx.audit.begun += 1;
+    cx.audit.listings.push(Listing { number: cx.audit.begun, expected, call });
+}
+
+/// Takes the answer to a call that the audit awaits. It gives nothing if the store has failed.
+pub(in crate::durability) fn on_answer(
+    cx: &mut Context,
+    call: StoreCallId,
+    answer: &StoreResult,
+) -> Option<Gaps> {
+    let at = cx.audit.listings.iter().position(|listing| listing.call == call).expect("it is awaited");
+    let Listing { number, expected, .. } = cx.audit.listings.remove(at);
+    cx.audit.due_at = cx.now + STORE_RETRY;
+    cx.audit.failure = answer.as_ref().err().cloned();
+    let Ok(StoreOutput::Listed(paths)) = answer else { return None };
+    let gaps = find_gaps(&cx.ledger, &expected, paths);
+    let mut past_drops = cx.ledger.past_drops.iter();
+    let is_dropping = past_drops.any(|(folder, _)| cx.ledger.dropped.get(folder) == Some(&None));
+    if gaps.regression.is_none() && !gaps.lacks_allowances && gaps.revived.is_empty() && !is_dropping {
+        cx.audit.passed = cx.audit.passed.max(number);
+        if cx.has_passed_audit(cx.audit.wanted) {
+            let manifests = paths.iter().filter_map(|path| ManifestName::parse(path)).count();
+            cx.audit.due_at = cx.now + PAUSE * manifests.div_ceil(MANIFESTS_A_PAUSE).max(1) as u32;
+        }
+    }
+    Some(gaps)
+}
+
+fn has_cluster_records(ledger: &Ledger) -> bool {
+    ledger.allowances_stored.is_some() || !ledger.past_drops.is_empty()
+}
