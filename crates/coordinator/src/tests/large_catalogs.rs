@@ -73,27 +73,53 @@ fn expect_recovery(world: &mut World) {
     assert!(needed_paths(world) == before);
 }
 
-#[test]
-fn a_save_lists_the_catalog_once_and_writes_far_less() {
-    let (mut world, mut client, _) = catalog(100, 100);
-    let cost = Rc::new(Cell::new((0, 0)));
+/// What ten saves ask of the store.
+#[derive(Clone, Copy, Debug, Default)]
+struct Cost {
+    /// The catalog's own parts that are listed, each as often as it is.
+    old_names: usize,
+    other_names: usize,
+    bytes: usize,
+}
+
+fn cost_of_ten_saves(world: &mut World, client: &mut Client) -> Cost {
+    let cost = Rc::new(Cell::new(Cost::default()));
     let counted = cost.clone();
     world.before_store_call = Some(Box::new(move |call, store| {
-        counted.update(|(names, bytes)| match call {
+        let mut cost = counted.get();
+        match call {
             StoreCall::List(folder) => {
-                (names + store.keys().filter(|path| path.starts_with(folder)).count(), bytes)
+                for (path, _) in
+                    store.range(folder.clone()..).take_while(|(path, _)| path.starts_with(folder))
+                {
+                    *if path.contains("/parts/0000000000-") {
+                        &mut cost.old_names
+                    } else {
+                        &mut cost.other_names
+                    } += 1;
+                }
             }
-            StoreCall::Create(_, file) => (names, bytes + file.len()),
-            _ => (names, bytes),
-        })
+            StoreCall::Create(_, file) => cost.bytes += file.len(),
+            _ => {}
+        }
+        counted.set(cost);
     }));
-    train_and_save(&mut world, &mut client, 10);
-    let (names, bytes) = cost.get();
-    assert!(
-        names < 10 * 62_000 && bytes < 10 * 100_000,
-        "{names} names and {bytes} bytes, beside 60,000 parts"
-    );
-    expect_recovery(&mut world);
+    train_and_save(world, client, 10);
+    world.before_store_call = None;
+    cost.get()
+}
+
+#[test]
+fn a_save_looks_once_for_each_older_part_and_does_no_more_for_a_larger_catalog() {
+    let [small, large] = [20, 100].map(|layers| {
+        let (mut world, mut client, _) = catalog(100, layers);
+        let cost = cost_of_ten_saves(&mut world, &mut client);
+        assert!(cost.old_names <= 10 * 600 * layers, "{cost:?}");
+        assert!(cost.other_names < 10 * 2000 && cost.bytes < 10 * 100_000, "{cost:?}");
+        expect_recovery(&mut world);
+        cost
+    });
+    assert!(large.other_names <= small.other_names, "{small:?} {large:?}");
 }
 
 #[test]
@@ -152,7 +178,7 @@ fn a_workspace_whose_index_has_gone_with_the_log_is_refused() {
 }
 
 #[test]
-fn a_sweep_finds_an_older_part_that_has_gone() {
+fn later_saves_do_without_an_older_part_that_has_gone() {
     let (mut world, mut client, _) = catalog(4, 30);
     let part = needed_paths(&mut world).pop().unwrap();
     world.store.remove(&part);
@@ -217,11 +243,20 @@ fn the_longest_turns_with_twelve_terabytes() {
         world.pass(seconds(1));
         report(&mut world, "saves");
     }
+    println!("ten more: {:?}", cost_of_ten_saves(&mut world, &mut client));
+    report(&mut world, "those");
     world.run(&mut client, "last").unwrap();
     world.call(&mut client, Request::SaveKept { keep: Keep::Name("night".into()), full: false }).unwrap();
     report(&mut world, "a named save");
     assert_eq!(world.call(&mut client, Request::Scrub), Ok(Reply::Scrubbed(Vec::new())));
     report(&mut world, "a scrub");
+    let parts = state(&mut world).metadata.base().unwrap().needed_parts();
+    let part = parts.map(|(_, part)| part).find(|part| part.span == (100..101)).unwrap().path.clone();
+    world.store.remove(&part);
+    train_and_save(&mut world, &mut client, 1);
+    report(&mut world, "a save that finds a part missing");
+    train_and_save(&mut world, &mut client, 2);
+    report(&mut world, "saves beside a damaged checkpoint");
     expect_recovery(&mut world);
     report(&mut world, "a recovery");
     let mut client = world.stranger("newcomer", None);
