@@ -9,6 +9,7 @@ use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::manifest::data_of;
 use stepwise_ledger::part_lists::PartList;
 use stepwise_ledger::workspace::Metadata;
+use stepwise_protocol::Part;
 use twox_hash::XxHash3_128;
 
 /// A save that looks for more files than this divides them among listings that can be made at the same time.
@@ -40,7 +41,9 @@ pub(crate) enum Parts {
 pub struct Comparison {
     /// Hashes of the paths, which take no time to drop.
     listed: FxHashSet<u128>,
-    pub(crate) missing_parts: Vec<String>,
+    pub(crate) missing_parts: Vec<Part>,
+    /// One of those that a rollback would need: of the base checkpoint, or of the first value of a variable which that lacks.
+    pub(crate) missing_vital_part: Option<Part>,
     pub(crate) missing_files: Vec<String>,
 }
 
@@ -71,11 +74,14 @@ impl Needs {
 
     pub(crate) fn compare(&self, listed: impl Iterator<Item = String>) -> Comparison {
         let listed: FxHashSet<_> = listed.map(|path| hash(&path)).collect();
-        let (metadata, is_missing) = (self.parts.metadata(), |path: &&String| !listed.contains(&hash(path)));
-        let missing_parts =
-            metadata.all_parts().map(|(_, part)| &part.path).filter(is_missing).cloned().collect();
-        let missing_files = self.files.iter().filter(is_missing).cloned().collect();
-        Comparison { listed, missing_parts, missing_files }
+        let (metadata, is_missing) = (self.parts.metadata(), |path: &str| !listed.contains(&hash(path)));
+        let if_missing = |(_, part): (_, &Part)| is_missing(&part.path).then(|| part.clone());
+        let missing_parts: Vec<_> = metadata.all_parts().filter_map(if_missing).collect();
+        let saved = metadata.base().into_iter().flat_map(|base| base.needed_parts());
+        let missing_vital_part =
+            missing_parts.first().and_then(|_| saved.chain(metadata.unsaved_parts()).find_map(if_missing));
+        let missing_files = self.files.iter().filter(|path| is_missing(path)).cloned().collect();
+        Comparison { listed, missing_parts, missing_vital_part, missing_files }
     }
 
     /// A rollback brings a dropped variable back, so a checkpoint keeps all of that one's first value too.

@@ -99,9 +99,10 @@ impl Metadata {
         values.flat_map(|(id, parts)| parts.iter().flatten().map(move |part| (id, part)))
     }
 
-    /// The [`Self::needed_parts`] and then the [`Self::first_value_parts`]. Some may be among both.
+    /// The [`Self::needed_parts`] and then the [`Self::first_value_parts`], some more than once. It reads no path, and so is far quicker.
     pub fn all_parts(&self) -> impl Iterator<Item = (VariableId, &Part)> {
-        self.needed_parts().chain(self.first_value_parts())
+        let parts = self.checkpoints_in_pairs().flat_map(|(state, previous)| state.parts_beyond(previous));
+        parts.chain(self.first_value_parts())
     }
 
     /// The parts of the first values of the variables that the base checkpoint lacks. A rollback would load those.

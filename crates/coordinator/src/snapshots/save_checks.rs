@@ -5,8 +5,8 @@ use std::sync::Arc;
 use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::manifest::data_of;
 use stepwise_ledger::workspace::WorkspaceState;
-use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::Error;
+use stepwise_protocol::{Part, WorkspaceId};
 
 use super::keeps;
 use crate::context::Context;
@@ -47,15 +47,18 @@ pub(super) fn find_flaw(
 ) -> Option<String> {
     comparison.missing_files.iter().for_each(|path| durability.rewrite_record(cx, path));
     record_missing_parts(cx, id, comparison);
-    if let Some(path) = comparison.missing_parts.last() {
-        let file = cx.ledger.file_of(path);
+    if let Some(part) = comparison.missing_parts.last() {
+        let file = cx.ledger.file_of(&part.path);
         return Some(format!(
             "the part {file} is not in the checkpoint store. Every machine must see the same store"
         ));
     }
     let WorkspaceState { metadata, saving, .. } = cx.state(id);
-    let whole = (!saving.damaged().is_empty()).then(|| written.stacked_on(metadata.base()))?;
-    whole.needed_parts().find_map(|(_, part)| Some(saving.damaged().get(&part.path)?.reason.clone()))
+    let damage = |(_, part): (_, &Part)| Some(saving.damaged().get(&part.path)?.reason.clone());
+    let may_build_on_damage = !saving.damaged().is_empty()
+        && (metadata.base().is_some_and(|base| saving.damage_in(base).is_some())
+            || metadata.unsaved_parts().find_map(damage).is_some());
+    may_build_on_damage.then(|| written.stacked_on(metadata.base()))?.needed_parts().find_map(damage)
 }
 
 /// Rule: a save is acknowledged only if its manifest could be read back, and taken into a new log.

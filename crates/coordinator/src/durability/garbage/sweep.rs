@@ -67,7 +67,16 @@ impl Garbage {
     /// Those that may go of these `paths`, none of which is needed.
     pub(super) fn among(&self, paths: &[String]) -> Vec<String> {
         let is_old = |serial| serial < self.before && !self.being_written.contains(&serial);
-        paths.iter().filter(|path| Serial::under(&self.folder, path).is_some_and(is_old)).cloned().collect()
+        // A save's files come together, and its serial number is read only once for them.
+        let head = ..self.folder.len() + self.before.to_string().len() + 1;
+        let saves = paths.chunk_by(|one, other| {
+            one.get(head).is_some_and(|it| it.ends_with('/') && other.starts_with(it))
+        });
+        saves
+            .filter(|paths| Serial::under(&self.folder, &paths[0]).is_some_and(is_old))
+            .flatten()
+            .cloned()
+            .collect()
     }
 }
 

@@ -19,7 +19,7 @@ use stepwise_ledger::manifest::{self, ManifestName, Serial};
 use stepwise_ledger::saving::{Repair, SavingEdit};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_protocol::client::{Error, Reply};
-use stepwise_protocol::{Part, VariableId, WorkspaceId};
+use stepwise_protocol::{VariableId, WorkspaceId};
 
 use super::missing::{self, record_comparison};
 use super::salvage::{Salvage, may_lack_later_checkpoint};
@@ -270,7 +270,7 @@ impl Inspector {
         let Inspection { candidate, files, .. } = &inspection;
         record_comparison(cx, self.id, files);
         let backup = manifest::backups_among(paths).into_values().next();
-        let flaw = candidate.first_missing(files).map(|part| missing::reason(cx, &part.path));
+        let flaw = files.missing_vital_part.as_ref().map(|part| missing::reason(cx, &part.path));
         if flaw.is_some() {
             self.answer_saves(cx, candidate.metadata.serial, flaw.as_deref());
         }
@@ -395,12 +395,5 @@ impl Candidate {
             .map(|part| part.path.clone())
             .chain(self.records_after(Some(earlier.serial)))
             .collect()
-    }
-
-    /// A missing part that a rollback would need: of the base checkpoint, or of the first value of a variable which that lacks.
-    fn first_missing(&self, files: &Comparison) -> Option<&Part> {
-        files.missing_parts.first()?;
-        let saved = self.metadata.base().into_iter().flat_map(|base| base.needed_parts());
-        saved.chain(self.metadata.unsaved_parts()).map(|(_, part)| part).find(|part| !files.has(&part.path))
     }
 }

@@ -27,13 +27,16 @@ pub fn record_comparison(cx: &mut Context, id: WorkspaceId, comparison: &Compari
 /// Does only the first of those.
 pub fn record_missing_parts(cx: &mut Context, id: WorkspaceId, comparison: &Comparison) {
     let WorkspaceState { metadata, saving, .. } = cx.state(id);
-    let paths = comparison.missing_parts.iter();
-    let mut missing: FxHashSet<_> = paths.filter(|&path| !saving.damaged().contains_key(path)).collect();
+    let news = comparison.missing_parts.iter().filter(|part| !saving.damaged().contains_key(&part.path));
+    // Few parts share a span, and spans are much quicker to look up than paths.
+    let (spans, mut missing): (FxHashSet<_>, FxHashSet<_>) =
+        news.map(|part| (&part.span, &part.path)).unzip();
     if missing.is_empty() {
         return;
     }
     // A checkpoint that has been retired meanwhile may have been swept, and a save that is under way is not recorded yet.
-    let needed = metadata.all_parts().filter(|(_, part)| missing.remove(&part.path));
+    let needed =
+        metadata.all_parts().filter(|(_, part)| spans.contains(&part.span) && missing.remove(&part.path));
     let describe = |(variable, part): (VariableId, &Part)| DamagedPart {
         path: part.path.clone(),
         variable: name_of(metadata, variable).into(),
