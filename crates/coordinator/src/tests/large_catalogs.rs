@@ -73,53 +73,48 @@ fn expect_recovery(world: &mut World) {
     assert!(needed_paths(world) == before);
 }
 
-/// What ten saves ask of the store.
+/// What a save asks of the store.
 #[derive(Clone, Copy, Debug, Default)]
 struct Cost {
-    /// The catalog's own parts that are listed, each as often as it is.
-    old_names: usize,
-    other_names: usize,
+    names: usize,
+    /// A bucket gives a thousand names to a request.
+    pages: usize,
     bytes: usize,
 }
 
-fn cost_of_ten_saves(world: &mut World, client: &mut Client) -> Cost {
+fn cost_of_save(world: &mut World, client: &mut Client) -> Cost {
     let cost = Rc::new(Cell::new(Cost::default()));
     let counted = cost.clone();
     world.before_store_call = Some(Box::new(move |call, store| {
-        let mut cost = counted.get();
-        match call {
+        counted.update(|cost| match call {
             StoreCall::List(folder) => {
-                for (path, _) in
-                    store.range(folder.clone()..).take_while(|(path, _)| path.starts_with(folder))
-                {
-                    *if path.contains("/parts/0000000000-") {
-                        &mut cost.old_names
-                    } else {
-                        &mut cost.other_names
-                    } += 1;
-                }
+                let names =
+                    store.range(folder.clone()..).take_while(|(path, _)| path.starts_with(folder)).count();
+                Cost { names: cost.names + names, pages: cost.pages + names.div_ceil(1000).max(1), ..cost }
             }
-            StoreCall::Create(_, file) => cost.bytes += file.len(),
-            _ => {}
-        }
-        counted.set(cost);
+            StoreCall::Create(_, file) => Cost { bytes: cost.bytes + file.len(), ..cost },
+            _ => cost,
+        })
     }));
-    train_and_save(world, client, 10);
+    let key = world.fresh_id().to_string();
+    world.run(client, &format!("costed-{key}")).unwrap();
+    assert!(matches!(world.call(client, Request::Save), Ok(Reply::Saved(_))));
     world.before_store_call = None;
     cost.get()
 }
 
 #[test]
-fn a_save_looks_once_for_each_older_part_and_does_no_more_for_a_larger_catalog() {
-    let [small, large] = [20, 100].map(|layers| {
-        let (mut world, mut client, _) = catalog(100, layers);
-        let cost = cost_of_ten_saves(&mut world, &mut client);
-        assert!(cost.old_names <= 10 * 600 * layers, "{cost:?}");
-        assert!(cost.other_names < 10 * 2000 && cost.bytes < 10 * 100_000, "{cost:?}");
-        expect_recovery(&mut world);
-        cost
-    });
-    assert!(large.other_names <= small.other_names, "{small:?} {large:?}");
+fn beyond_one_look_for_each_older_part_a_save_lists_and_writes_far_less_than_the_catalog() {
+    let (mut world, mut client, _) = catalog(100, 100);
+    let mut bytes = 0;
+    for _ in 0..10 {
+        let older = world.store.keys().filter(|path| path.contains("/parts/")).count();
+        let cost = cost_of_save(&mut world, &mut client);
+        assert!(cost.names < older + 500 && cost.pages < older / 700, "{cost:?}, beside {older} parts");
+        bytes += cost.bytes;
+    }
+    assert!(bytes < 10 * 100_000, "{bytes} bytes, beside 60,000 parts");
+    expect_recovery(&mut world);
 }
 
 #[test]
@@ -243,7 +238,7 @@ fn the_longest_turns_with_twelve_terabytes() {
         world.pass(seconds(1));
         report(&mut world, "saves");
     }
-    println!("ten more: {:?}", cost_of_ten_saves(&mut world, &mut client));
+    (0..3).for_each(|_| println!("one more: {:?}", cost_of_save(&mut world, &mut client)));
     report(&mut world, "those");
     world.run(&mut client, "last").unwrap();
     world.call(&mut client, Request::SaveKept { keep: Keep::Name("night".into()), full: false }).unwrap();
