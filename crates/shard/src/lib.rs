@@ -8,6 +8,7 @@
 mod changes;
 #[cfg(test)]
 mod compaction_tests;
+mod growth;
 mod inputs;
 mod invariants;
 mod marks;
@@ -25,6 +26,7 @@ mod update;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use stepwise_graph::UpdateKind;
 use stepwise_protocol::Version;
@@ -211,6 +213,12 @@ impl Shard {
     /// Frees what is kept only for a quick rollback, which will then load the shard instead.
     pub fn forget_restore_point(&mut self) {
         self.snapshots.retain(|kept| !kept.is_optional);
+    }
+
+    /// Times how fast its old versions grow. The next fold gives up a restore point that would outgrow its limit within seconds.
+    pub fn watch_restore_points(&mut self, now: impl Fn() -> Duration) {
+        let limit = restore_point_limit(self.value.bytes().len());
+        self.snapshots.iter_mut().for_each(|kept| kept.watch_growth(limit, &now));
     }
 
     /// Whether [`Self::read`] can give `version` without a copy.

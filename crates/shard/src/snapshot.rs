@@ -6,12 +6,14 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Ticket, Version};
 use stepwise_tensor::{DType, Result, Tensor, prefetch, prefetch_end};
 
 use super::changes::Bitmap;
+use super::growth::Growth;
 use super::past::{Overwritten, Wanted, copy_row};
 
 /// A snapshot keeps its old values in blocks, each for this many consecutive rows of the shard.
@@ -44,6 +46,7 @@ pub(super) struct Snapshot {
     kept_rows: usize,
     /// How many it had kept of the rows that it has forgotten.
     forgotten_rows: usize,
+    growth: Growth,
     /// Whether nothing pins it, and it is kept only so that a rollback can go back to it.
     pub(super) is_optional: bool,
 }
@@ -84,6 +87,7 @@ impl Snapshot {
             layout,
             kept_rows: 0,
             forgotten_rows: 0,
+            growth: Growth::default(),
             is_optional: false,
         }
     }
@@ -97,9 +101,15 @@ impl Snapshot {
         watermark.has_passed(self.tickets.end) && !watermark.pins.iter().any(|pin| self.tickets.contains(pin))
     }
 
-    /// Whether it is complete, and holds no more than `limit` bytes of old rows.
+    /// Whether it is complete, and holds no more than `limit` bytes of old rows, nor soon will.
     pub(super) fn fits_in(&self, limit: usize) -> bool {
-        self.first_row == 0 && self.whole.is_none() && self.kept_rows * self.layout.width <= limit
+        let is_complete = self.first_row == 0 && self.whole.is_none();
+        is_complete && self.kept_rows * self.layout.width <= limit && !self.growth.is_too_fast()
+    }
+
+    /// See [`Growth::watch`].
+    pub(super) fn watch_growth(&mut self, limit: usize, now: impl FnOnce() -> Duration) {
+        self.growth.watch(self.bytes_ever_kept(), limit, now);
     }
 
     /// The memory of the rows that it keeps, apart from `whole`.

@@ -567,6 +567,7 @@ impl Task {
         let mut budget = self.executor.thresholds().old_rows_budget;
         let is_done = own.all(|((_, id), shard)| {
             let is_done = shard.fold_within(&watermark.for_shard(id.variable, shard.rows()), &mut budget);
+            shard.watch_restore_points(|| Duration::from_nanos(self.executor.now() as u64));
             self.released_bytes += shard.take_released_bytes();
             is_done
         });
