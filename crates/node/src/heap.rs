@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 use stepwise_fabric::local::RegionPool;
-use stepwise_tensor::{Pool, prefetch_all, prefetch_far};
+use stepwise_tensor::{Pool, prefetch_all, prefetch_near};
 
 /// The size of the dense heap of a task's main thread.
 const TASK_HEAP_BYTES: usize = 512 << 10;
@@ -125,7 +125,7 @@ pub(super) fn warm_up() {
     prefetch_all(std::slice::from_ref(lists));
     for low in lists.freed.iter().map(Cell::take) {
         let offset = std::hint::select_unpredictable(low == 0, 0, low.wrapping_sub(start as u32));
-        prefetch_far(ptr::without_provenance::<u8>(start + offset as usize));
+        prefetch_near(ptr::without_provenance::<u8>(start + offset as usize));
     }
 }
 
@@ -172,7 +172,7 @@ impl Lists {
         let block = self.free[class].get();
         // SAFETY: a listed block holds a link.
         self.free[class].set(unsafe { block.as_ref() }?.next);
-        prefetch_far(self.free[class].get());
+        prefetch_near(self.free[class].get());
         Some(block.cast())
     }
 

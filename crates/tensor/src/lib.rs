@@ -29,6 +29,6 @@ pub use half::{bf16, f16};
 pub use kernels::vectorized;
 pub use rows::{
     ColdBuffer, ColdWriter, NO_ROW, copy_row, for_each_cold_row, prefetch, prefetch_all, prefetch_end,
-    prefetch_far, prefetch_output, rows_ahead, with_row_bytes,
+    prefetch_far, prefetch_near, prefetch_output, rows_ahead, with_row_bytes,
 };
 pub use tensor::{MAX_RANK, Shape, Tensor};

@@ -20,15 +20,14 @@ impl Tensor {
     }
 }
 
-/// Starts bringing the beginning of a row into the second-level cache, which can await more lines at once than the
-/// first. The hardware follows on from there.
+/// Starts bringing the beginning of a row into the cache. The hardware follows on from there.
 #[inline(always)]
 pub fn prefetch(row: &[u8]) {
     let start = &row[..row.len().min(512)];
-    (0..start.len().div_ceil(64)).for_each(|line| prefetch_far(start.as_ptr().wrapping_add(64 * line)));
+    (0..start.len().div_ceil(64)).for_each(|line| prefetch_near(start.as_ptr().wrapping_add(64 * line)));
     // A row that does not begin a line ends in one more.
     if start.len() > 8 && !start.as_ptr().addr().is_multiple_of(64) {
-        prefetch_far(start.as_ptr_range().end.wrapping_sub(1));
+        prefetch_near(start.as_ptr_range().end.wrapping_sub(1));
     }
 }
 
@@ -77,11 +76,11 @@ pub fn for_each_cold_row<P: Copy>(
         for &pick in coming {
             let row = address(pick);
             for line in 0..=last_byte / 64 {
-                prefetch_far(row.wrapping_add(64 * line));
+                prefetch_near(row.wrapping_add(64 * line));
             }
             // A row that does not begin a line may end in one more.
             if width > 8 && !row.addr().is_multiple_of(64) {
-                prefetch_far(row.wrapping_add(last_byte));
+                prefetch_near(row.wrapping_add(last_byte));
             }
         }
         for (at, &pick) in (start..).zip(&picks[start..picks.len().min(start + batch)]) {
@@ -110,7 +109,7 @@ pub fn with_row_bytes<R>(width: usize, work: impl FnOnce(usize) -> R) -> R {
 #[inline(always)]
 pub fn prefetch_end<T>(values: &[T], lines: usize) {
     let end = values.as_ptr_range().end.cast::<u8>();
-    (0..lines).for_each(|line| prefetch_far(end.wrapping_add(64 * line)));
+    (0..lines).for_each(|line| prefetch_near(end.wrapping_add(64 * line)));
 }
 
 /// As [`prefetch`], for the whole of a small array.
@@ -120,7 +119,7 @@ pub fn prefetch_all<T>(values: &[T]) {
     const MOST_LINES: usize = 48;
     let (start, bytes) = (values.as_ptr().cast::<u8>(), size_of_val(values));
     if bytes <= 64 * MOST_LINES {
-        (0..bytes.div_ceil(64)).for_each(|line| prefetch_far(start.wrapping_add(64 * line)));
+        (0..bytes.div_ceil(64)).for_each(|line| prefetch_near(start.wrapping_add(64 * line)));
     }
 }
 
@@ -215,7 +214,7 @@ fn halves<const HALF: usize>(to: &mut [u8], from: &[u8]) {
 /// processors for a line that another core has just written. The address need not be valid.
 #[inline(always)]
 #[allow(unsafe_code, unused_variables)]
-pub(crate) fn prefetch_near<T>(address: *const T) {
+pub fn prefetch_near<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has the instruction, and it is only a hint.
     unsafe {

@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use stepwise_tensor::{DType, Memory, Pool, Shape, Tensor, prefetch_far};
+use stepwise_tensor::{DType, Memory, Pool, Shape, Tensor, prefetch_near};
 
 use super::pool::LEAST_SHARED_BYTES;
 use super::ring::Rings;
@@ -97,10 +97,10 @@ impl Channel {
 
     /// Starts to fetch the memory that any message needs, for a process that has just woken.
     pub fn prefetch(&self) {
-        prefetch_far(self.incoming.as_ptr());
-        prefetch_far(self.lent.as_ptr());
-        prefetch_far(self.free_loans.as_ptr());
-        prefetch_far(Arc::as_ptr(&self.borrower));
+        prefetch_near(self.incoming.as_ptr());
+        prefetch_near(self.lent.as_ptr());
+        prefetch_near(self.free_loans.as_ptr());
+        prefetch_near(Arc::as_ptr(&self.borrower));
         self.pool.prefetch();
     }
 

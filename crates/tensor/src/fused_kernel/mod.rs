@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 pub use self::builder::{Builder, Output, Register};
 use crate::kernels::prepared::Kernel;
-use crate::rows::{prefetch_all, prefetch_far};
+use crate::rows::{prefetch_all, prefetch_near};
 use crate::{DType, Form, Result, Tensor};
 
 /// Some bytes of one area. The areas are the constants, the scratch, the buffers made, and then the inputs.
@@ -72,7 +72,7 @@ impl FusedKernel {
         prefetch_all(&self.calls);
         prefetch_all(&self.constants);
         inputs.iter().for_each(|input| prefetch_all(input.bytes()));
-        self.calls.iter().for_each(|call| prefetch_far(&raw const *call.kernel as *const u8));
+        self.calls.iter().for_each(|call| prefetch_near(&raw const *call.kernel as *const u8));
         prefetch_all(&self.outputs);
         self.takes(inputs).then(|| self.call_all(inputs, scratch).ok()).flatten()
     }
