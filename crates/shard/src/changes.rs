@@ -7,6 +7,8 @@ use stepwise_protocol::Version;
 use stepwise_protocol::control::SaveOrder;
 use stepwise_tensor::prefetch_end;
 
+use super::past::Overwritten;
+
 /// In a large shard, a mark stands for at least this many bytes. A shard has up to eight bitmaps, so they take an eighth of it at most.
 const LEAST_MARKED_BYTES: usize = 8;
 /// A shard of up to this many rows has a mark for each, however narrow they are.
@@ -171,11 +173,15 @@ fn masks(bits: Range<usize>) -> impl Iterator<Item = (usize, u64)> {
 
 /// A shard cannot know which of its saves were published, so it remembers this many.
 const SAVES_REMEMBERED: usize = 4;
+/// The most written rows that are only listed, so that several steps share the misses of one pass over a cold bitmap.
+const MOST_UNMARKED_ROWS: usize = 8192;
 
 /// Marks are never taken back, not even by an abort: saving a row too many is harmless.
 pub(super) struct Changes {
     /// Each holds the rows written from its version until the next one's. Never empty.
     stretches: VecDeque<(Version, Bitmap)>,
+    /// Rows of the last stretch that are not in its bitmap yet. They take no more memory than that does.
+    unmarked: Vec<usize>,
     /// The rows that may have differed from the variable's first value when the first stretch began.
     inherited: Bitmap,
     /// The stretch that this version is in is not merged with the one before.
@@ -184,21 +190,26 @@ pub(super) struct Changes {
 
 impl Changes {
     pub(super) fn new(loaded: Version, inherited: Bitmap) -> Self {
-        Self { stretches: [(loaded, inherited.cleared())].into(), inherited, anchor: None }
+        Self::resumed(loaded, inherited.cleared(), inherited)
     }
 
     /// Goes on from another shard's record, which began at `start`.
     pub(super) fn resumed(start: Version, changed: Bitmap, inherited: Bitmap) -> Self {
-        Self { stretches: [(start, changed)].into(), inherited, anchor: None }
+        Self { stretches: [(start, changed)].into(), unmarked: Vec::new(), inherited, anchor: None }
     }
 
     /// A version that is no later than the last checkpoint's unless two saves in a row have failed, and at least the rows
     /// written after it.
     pub(super) fn since_last_checkpoint(&self) -> (Version, Bitmap) {
         let first = self.stretches.len().saturating_sub(2);
-        let (start, mut changed) = self.stretches[first].clone();
-        self.stretches.range(first + 1..).for_each(|(_, rows)| changed.include(rows));
-        (start, changed)
+        (self.stretches[first].0, self.adding_stretches(first, self.blank()))
+    }
+
+    /// Adds the rows of every stretch from the `first` on.
+    fn adding_stretches(&self, first: usize, mut all: Bitmap) -> Bitmap {
+        self.stretches.range(first..).for_each(|(_, rows)| all.include(rows));
+        all.set_each(&self.unmarked);
+        all
     }
 
     /// The oldest version whose changes it knows.
@@ -208,9 +219,7 @@ impl Changes {
 
     /// At least the rows that differ from the variable's first value, or ever have in a checkpoint that it builds on.
     pub(super) fn written(&self) -> Bitmap {
-        let mut written = self.inherited.clone();
-        self.stretches.iter().for_each(|(_, rows)| written.include(rows));
-        written
+        self.adding_stretches(0, self.inherited.clone())
     }
 
     /// A bitmap of the shard's rows, with none set.
@@ -218,9 +227,21 @@ impl Changes {
         self.inherited.cleared()
     }
 
-    /// Where new writes are marked.
-    pub(super) fn open(&mut self) -> &mut Bitmap {
-        &mut self.stretches.back_mut().expect("never empty").1
+    /// Notes the rows of a new write.
+    pub(super) fn mark(&mut self, overwritten: &Overwritten) {
+        let room = MOST_UNMARKED_ROWS.min(self.inherited.words.len() / 2) - self.unmarked.len();
+        match overwritten {
+            Overwritten::Rows { rows, .. } if rows.len() <= room => self.unmarked.extend_from_slice(rows),
+            _ => overwritten.mark(self.last_stretch()),
+        }
+    }
+
+    /// Its bitmap, with all its rows marked.
+    fn last_stretch(&mut self) -> &mut Bitmap {
+        let (_, rows) = self.stretches.back_mut().expect("never empty");
+        rows.set_each(&self.unmarked);
+        self.unmarked.clear();
+        rows
     }
 
     /// Starts a stretch at `version`, with the rows that have been written since then.
@@ -228,6 +249,7 @@ impl Changes {
         if self.stretches.back().is_some_and(|(start, _)| *start >= version) {
             return;
         }
+        self.last_stretch();
         self.stretches.push_back((version, later()));
         let anchored = self.anchor.and_then(|anchor| self.stretch_of(anchor)) == Some(1);
         let oldest = usize::from(anchored);
@@ -251,9 +273,7 @@ impl Changes {
 
     /// At least the rows written after `version`, or `None` if that could be any of them.
     pub(super) fn since(&self, version: Version) -> Option<Bitmap> {
-        let first = self.stretch_of(version)?;
-        let mut changed = self.inherited.cleared();
-        self.stretches.range(first..).for_each(|(_, rows)| changed.include(rows));
+        let changed = self.adding_stretches(self.stretch_of(version)?, self.blank());
         (!changed.all).then_some(changed)
     }
 }

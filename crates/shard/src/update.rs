@@ -40,7 +40,7 @@ impl Shard {
 
     /// Notes that the next save, and any new copy, need the rows that have just been written.
     pub(super) fn mark(&mut self, overwritten: &Overwritten) {
-        overwritten.mark(self.changes.open());
+        self.changes.mark(overwritten);
         self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
     }
 
