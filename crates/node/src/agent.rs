@@ -18,6 +18,7 @@ use tokio::sync::{mpsc, watch};
 use super::children::Children;
 use super::delays::DelayLog;
 use super::halts::HaltWatch;
+use super::home_core::{HomeChooser, HomeCore};
 use super::leader::{
     LeaderEvent, {self},
 };
@@ -74,6 +75,8 @@ struct AgentProcess {
     delays: DelayLog,
     halts: HaltWatch,
     steal: StealWatch,
+    home: HomeCore,
+    home_chooser: HomeChooser,
     notice: Notice,
 }
 
@@ -155,6 +158,8 @@ impl AgentProcess {
             delays: DelayLog::new(task_count, next_tick),
             halts: HaltWatch::default(),
             steal: StealWatch::default(),
+            home: HomeCore::default(),
+            home_chooser: HomeChooser::default(),
             notice,
         })
     }
@@ -402,6 +407,8 @@ impl AgentProcess {
     /// Replaces tasks. What was meant for an old one must not reach the new. The leader hears only once all have
     /// started, since it would take one that is missing for frozen.
     fn restart(&mut self, tasks: &[u16]) {
+        // A new task would take the agent's one core for all that it may use.
+        self.keep_to(None);
         tasks.iter().for_each(|&task| self.children.kill(task));
         self.speak();
         for task in self.children.vacancies().into_iter().filter(|task| tasks.contains(task)) {
@@ -413,12 +420,22 @@ impl AgentProcess {
         self.heartbeat(false);
     }
 
+    fn keep_to(&mut self, core: Option<usize>) {
+        if core != self.home.core() {
+            self.children.keep_to(core);
+        }
+        self.home.follow(core);
+    }
+
     fn tick(&mut self) {
         let was_halting = self.halts.downtime.is_mostly_down();
         self.halts.note_wake(TICK, self.next_tick);
         self.next_tick = Instant::now() + TICK;
         self.ticks += 1;
         self.mesh.tick();
+        let used = || [host::processor_time(), Duration::from_nanos(self.children.processor_nanos())];
+        let core = self.home_chooser.choose(self.agent.crowd(), &self.home, used);
+        self.keep_to(core);
         let has_changed = self.children.tick(self.slack)
             || self.halts.downtime.is_mostly_down() != was_halting
             || self.mesh.has_silences();

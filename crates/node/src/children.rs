@@ -102,6 +102,12 @@ impl Children {
         &self.signals
     }
 
+    /// Has the tasks keep to a core, or to none. They are woken for that.
+    pub(super) fn keep_to(&mut self, core: Option<usize>) {
+        self.signals.set_home_core(core);
+        (0..self.specs.len() as u16).for_each(|index| self.signals.mark(index, false));
+    }
+
     /// The first token that is not a task's.
     pub(super) fn end_token(&self) -> Token {
         Token(self.specs.len() + 1)

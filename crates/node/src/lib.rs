@@ -11,6 +11,7 @@ mod depot_server;
 mod forks;
 mod halts;
 mod heap;
+mod home_core;
 mod host;
 mod intake;
 mod leader;

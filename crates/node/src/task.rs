@@ -15,6 +15,7 @@ use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
 use super::affinity::WakeCore;
 use super::data::DataReader;
 use super::halts::HaltWatch;
+use super::home_core::HomeCore;
 use super::lending::Helpers;
 use super::main_thread::{MainThreadWatch, Waits};
 use super::pace::Pace;
@@ -135,6 +136,7 @@ struct TaskProcess {
     /// What a slow task has yet to wait, to be as slow as it was told to be.
     owed: Duration,
     wake_core: Option<WakeCore>,
+    home: HomeCore,
     helpers: Option<Arc<Helpers>>,
     pace: Pace,
     bulk: Throttle<TaskOutput>,
@@ -177,6 +179,7 @@ impl TaskProcess {
             channel: Channel::to_agent(pool, setup.channel),
             worked: Duration::ZERO,
             wake_core,
+            home: HomeCore::default(),
             helpers,
             setup,
             owed: Duration::ZERO,
@@ -288,12 +291,16 @@ impl TaskProcess {
         if timeout == Some(Duration::ZERO) {
             return self.signals.finish();
         }
-        self.wake_core.iter_mut().filter(|_| rest.is_none()).for_each(WakeCore::confine);
+        self.wake_core
+            .iter_mut()
+            .filter(|_| rest.is_none() && self.home.core().is_none())
+            .for_each(WakeCore::confine);
         self.waits.count(|| self.signals.sleep(timeout, || self.channel.can_progress()));
         stepwise_tensor::prefetch_all(std::slice::from_ref(self));
         super::heap::warm_up();
         self.channel.prefetch();
         self.wake_core.iter_mut().filter(|_| rest.is_none()).for_each(WakeCore::release);
+        self.home.follow(self.signals.home_core());
         self.helpers.iter().for_each(|helpers| helpers.note_wake());
         self.worked = Duration::ZERO;
     }

@@ -14,7 +14,7 @@ mod task;
 mod thresholds;
 mod watchdog;
 
-pub use agent::{Agent, AgentOutput, Depot, LONGEST_DEFERRAL};
+pub use agent::{Agent, AgentOutput, Crowd, Depot, LONGEST_DEFERRAL, Usage};
 pub use executor::{BatchRequest, Clock, Event, Executor, Job, Shards, Spawner};
 pub use fragments::SendQueues;
 pub use message::{FragmentHead, FromTask, PeerMessage, StreamMessage, ToTask};

@@ -38,6 +38,8 @@ pub(super) struct Group {
     news: AtomicU32,
     /// The number of the agent's present sleep, or zero if it is awake or has been woken.
     agent_sleep: AtomicU32,
+    /// One more than the core that the machine keeps to, or else zero. Only the agent writes it.
+    home_core: AtomicU32,
     pub(super) seats: Seats,
 }
 
@@ -128,6 +130,12 @@ impl AgentSignals {
         self.segment.groups()[group].wake_futex(bit);
     }
 
+    /// Names the core that the tasks are to keep to from their next wake-up, if any.
+    pub fn set_home_core(&self, core: Option<usize>) {
+        let word = core.map_or(0, |core| core as u32 + 1);
+        self.segment.groups().iter().for_each(|group| group.home_core.store(word, SeqCst));
+    }
+
     /// Whether any member of the cohort has yet to finish.
     pub fn has_cohort(&self) -> bool {
         self.segment.groups().iter().any(|group| group.cohort.load(SeqCst) != 0)
@@ -195,6 +203,11 @@ impl TaskSignals {
     /// Has the agent read this task's ring when it is next awake.
     pub fn post(&self) {
         self.group().news.fetch_or(self.bit, SeqCst);
+    }
+
+    /// See [`AgentSignals::set_home_core`].
+    pub fn home_core(&self) -> Option<usize> {
+        (self.group().home_core.load(SeqCst) as usize).checked_sub(1)
     }
 
     /// Whether it was woken with others, and has yet to finish.

@@ -82,11 +82,14 @@ impl Echoes {
         }
     }
 
-    /// Whether only machines on this host have answered, and it has fewer cores than these `processes`.
+    /// Whether only machines on this host have answered.
+    pub fn share_a_host(&self) -> bool {
+        !self.links.is_empty() && self.distant.is_empty()
+    }
+
+    /// Whether that host also has fewer cores than these `processes`.
     pub fn share_fewer_cores_than(&self, processes: usize) -> bool {
-        !self.links.is_empty()
-            && self.distant.is_empty()
-            && (1..processes).contains(&(self.host.cores as usize))
+        self.share_a_host() && (1..processes).contains(&(self.host.cores as usize))
     }
 
     /// The watched link, once most of its echoes have stood out.

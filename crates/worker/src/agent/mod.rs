@@ -1,5 +1,6 @@
 //! An agent's logic: whom it obeys, and where each command and message goes. What it does for a step is in `steps`.
 
+mod crowding;
 mod deferred_sends;
 mod depot;
 mod echoes;
@@ -19,6 +20,7 @@ use stepwise_protocol::control::{
 use stepwise_protocol::step::Failure;
 use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
 
+pub use self::crowding::{Crowd, Usage};
 use self::deferred_sends::DeferredSends;
 pub use self::deferred_sends::LONGEST_DEFERRAL;
 pub use self::depot::Depot;

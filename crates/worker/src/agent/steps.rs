@@ -11,7 +11,7 @@ use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::fan_ins::{FanIns, Peers};
-use super::{Agent, AgentOutput};
+use super::{Agent, AgentOutput, Crowd};
 use crate::executor::{BatchRequest, Event, Shards, starts_by_itself};
 use crate::{PeerMessage, ToTask};
 
@@ -32,6 +32,7 @@ pub(super) struct Part {
     riders: FxHashMap<(Place, EdgeId), usize>,
     fan_ins: FanIns,
     exchanges_rows: bool,
+    holds_shards: bool,
 }
 
 /// A step that this machine has not yet reported.
@@ -62,6 +63,8 @@ impl Agent {
         // Only a plan with a stamp is ever patched or kept, so the agent needs no copy of any other's programs.
         let hand_over =
             |program: &mut Program| if stamp.is_some() { program.clone() } else { std::mem::take(program) };
+        let holds_shards =
+            plan.tasks.values().flat_map(|it| &it.instructions).any(|it| it.action.shard().is_some());
         let mut tasks = Vec::new();
         for (&task, program) in &mut plan.tasks {
             tasks.push((task, starts_by_itself(program)));
@@ -81,6 +84,7 @@ impl Agent {
                 riders,
                 fan_ins,
                 exchanges_rows,
+                holds_shards,
             },
         );
         self.outputs.push(AgentOutput::Leader(Report::Installed(id)));
@@ -147,6 +151,14 @@ impl Agent {
             (other == plan).then(|| part.fan_ins.add_awaited(lacks, &mut awaited))??;
         }
         Some(awaited)
+    }
+
+    /// `None` unless it has lately run only one large plan, and with peers on its own host alone.
+    pub fn crowd(&self) -> Option<Crowd> {
+        let (plan, launches) = self.streak;
+        (launches >= LEAST_LAUNCHES_IN_A_ROW && self.echoes.share_a_host()).then_some(())?;
+        let &Part { stamp, holds_shards, .. } = self.parts.get(&plan)?;
+        Some(Crowd { own: self.id(), machines: stamp?.1.machines, holds_shards, launches })
     }
 
     /// Whether [`Self::advance`] has anything to do.
