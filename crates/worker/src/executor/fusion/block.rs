@@ -4,16 +4,23 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::ops::Outputs;
-use stepwise_program::{Action, Instruction, Slot};
+use stepwise_program::{Instruction, Slot};
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
 use stepwise_tensor::fused_kernel::{FusedKernel, Scratch};
 
-use crate::executor::perform::contain_panic;
+use super::joined_rows::JoinedRows;
+use crate::executor::perform::{compute, contain_panic};
+
+/// What does the work of all a block's members.
+pub(super) enum Kernel {
+    Fused(FusedKernel),
+    JoinedRows(JoinedRows),
+}
 
 /// Its slots are those of the plain table.
 pub(in crate::executor) struct Block {
-    pub(super) fused_kernel: FusedKernel,
+    pub(super) kernel: Kernel,
     /// In order, and with the constants that they read.
     pub(super) members: Vec<Instruction>,
     pub(super) inputs: Vec<Slot>,
@@ -24,10 +31,11 @@ impl Block {
     /// Gives just what the members would, unless they have to be run one by one.
     #[inline]
     pub fn run(&self, inputs: &[Tensor], scratch: &mut Scratch) -> Option<Outputs> {
-        catch_unwind(AssertUnwindSafe(|| self.fused_kernel.run(inputs, scratch)))
-            .ok()
-            .flatten()
-            .map(Outputs::from_vec)
+        let run = || match &self.kernel {
+            Kernel::Fused(kernel) => kernel.run(inputs, scratch).map(Outputs::from_vec),
+            Kernel::JoinedRows(kernel) => kernel.run(inputs).map(|joined| Outputs::from_buf([joined])),
+        };
+        catch_unwind(AssertUnwindSafe(run)).ok().flatten()
     }
 
     #[cold]
@@ -37,14 +45,14 @@ impl Block {
             .flat_map(|(position, member)| member.inputs.iter().map(move |&slot| (slot, position)))
             .collect();
         for (position, member) in self.members.iter().enumerate() {
-            let Instruction { action: Action::Compute(pure), inputs, outputs, .. } = member else {
-                unreachable!("only operations are fused")
-            };
+            let Instruction { action, inputs, outputs, .. } = member;
             let mut tensors: Vec<Tensor> = inputs.iter().map(|slot| slots[slot].clone()).collect();
             // The tensors may be far larger than those that were watched, so none is kept for longer than it must be.
             let is_spent = |slot: &&Slot| last_readers[slot] == position && !self.outputs.contains(slot);
             inputs.iter().filter(is_spent).for_each(|slot| drop(slots.remove(slot)));
-            slots.extend(outputs.iter().copied().zip(contain_panic(member, || pure.eval(&mut tensors))?));
+            slots.extend(
+                outputs.iter().copied().zip(contain_panic(member, || compute(action, &mut tensors))?),
+            );
         }
         Ok(self.outputs.iter().map(|slot| slots[slot].clone()).collect())
     }

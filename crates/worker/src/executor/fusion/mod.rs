@@ -7,6 +7,7 @@
 
 mod block;
 mod grouping;
+mod joined_rows;
 #[cfg(test)]
 mod tests;
 
