@@ -23,7 +23,7 @@ use stepwise_program::Routing;
 use stepwise_tensor::idle_cores::Borrowed;
 use stepwise_tensor::kernels::home_of;
 use stepwise_tensor::{NO_ROW, Result, Tensor, TensorError};
-pub(crate) use stitch::{stitch, stitch_into, stitch_one};
+pub(crate) use stitch::{stitch, stitch_one};
 pub(crate) use tree::tree_sum;
 
 /// The idle cores that are worth borrowing to add so many rows. A busy table's task is often the last at work.

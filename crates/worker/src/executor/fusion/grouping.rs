@@ -3,8 +3,6 @@
 //! An instruction that is not fused, such as a receive or a read, is a *gate*. Only operations behind the very same
 //! gates are put together, so none comes to wait for anything that it did not wait for before.
 
-use std::collections::hash_map::Entry;
-
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use stepwise_graph::Pure;
@@ -13,8 +11,6 @@ use stepwise_program::{Action, Instruction, Program, Slot};
 use stepwise_tensor::Tensor;
 use stepwise_tensor::fused_kernel::{Builder, Output, Register};
 
-use super::block::Kernel;
-use super::joined_rows::JoinedRows;
 use super::{Block, Forms};
 use crate::executor::table::{Kind, Table};
 
@@ -61,25 +57,14 @@ pub(super) fn fuse(table: &Table, forms: &Forms) -> Option<Table> {
     for (position, instruction) in (0..).zip(&table.instructions) {
         instruction.needs().for_each(|slot| waiters[slot.index()].push(position));
     }
-    let find = |first| JoinedRows::find(table, forms, &waiters, first, MOST_OUTPUT_BYTES);
-    let (mut joins, mut is_joined) = (FxHashMap::default(), vec![false; table.instructions.len()]);
-    for (positions, block) in (0..table.instructions.len()).filter_map(find) {
-        // Of several stitches for one concatenation, the first has it.
-        if let Entry::Vacant(concatenation) = joins.entry(positions[positions.len() - 1]) {
-            concatenation.insert(block);
-            positions.into_iter().for_each(|position| is_joined[position] = true);
-        }
-    }
     let mut grouping = Grouping { table, forms, waiters, fillers: vec![0; forms.len()], roles: Vec::new() };
     for (position, instruction) in table.instructions.iter().enumerate() {
         instruction.outputs.iter().for_each(|slot| grouping.fillers[slot.index()] = position);
-        grouping
-            .roles
-            .push(grouping.role(instruction).filter(|_| !is_joined[position]).unwrap_or(Role::Gate));
+        grouping.roles.push(grouping.role(instruction).unwrap_or(Role::Gate));
     }
     grouping.sink_views();
     let groups = grouping.groups();
-    (groups.len() + joins.len() > 0).then(|| grouping.into_table(groups, joins, &is_joined))
+    (!groups.is_empty()).then(|| grouping.into_table(groups))
 }
 
 impl<'a> Grouping<'a> {
@@ -164,18 +149,13 @@ impl<'a> Grouping<'a> {
         groups
     }
 
-    /// `blocks` has those of joined rows, by position, and `is_joined` marks their members.
-    fn into_table(
-        mut self,
-        groups: Vec<Vec<usize>>,
-        mut blocks: FxHashMap<usize, Block>,
-        is_joined: &[bool],
-    ) -> Table {
+    fn into_table(mut self, groups: Vec<Vec<usize>>) -> Table {
         let (plain, mut block_of) = (self.table, vec![None; self.roles.len()]);
         for members in &groups {
             members.iter().for_each(|&member| block_of[member] = Some(members[0]));
         }
-        blocks.extend(groups.iter().map(|members| (members[0], self.block(members, &block_of))));
+        let mut blocks: FxHashMap<usize, Block> =
+            groups.iter().map(|members| (members[0], self.block(members, &block_of))).collect();
         let mut slots = FxHashMap::default();
         let mut renumber = |old: &[Slot]| -> Vec<Slot> {
             let new = |&slot: &Slot| {
@@ -193,7 +173,7 @@ impl<'a> Grouping<'a> {
                     .all(|&reader| block_of[reader as usize].is_some());
             let (action, inputs, outputs) = match &block {
                 Some(block) => (Action::Signal, &block.inputs, &block.outputs),
-                None if block_of[position].is_some() || is_joined[position] || is_copied => continue,
+                None if block_of[position].is_some() || is_copied => continue,
                 None => (old.action.clone(), &old.inputs, &old.outputs),
             };
             let [inputs, after, outputs] = [inputs, &old.after, outputs].map(|slots| renumber(slots));
@@ -260,6 +240,6 @@ impl<'a> Grouping<'a> {
             bundle: self.bundle(slot, positions[0], block_of),
         };
         let fused_kernel = builder.finish(outputs.iter().map(output).collect());
-        Block { kernel: Kernel::Fused(fused_kernel), members, inputs, outputs }
+        Block { fused_kernel, members, inputs, outputs }
     }
 }

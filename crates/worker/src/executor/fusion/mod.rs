@@ -7,7 +7,6 @@
 
 mod block;
 mod grouping;
-mod joined_rows;
 #[cfg(test)]
 mod tests;
 

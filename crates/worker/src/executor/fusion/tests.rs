@@ -1,15 +1,13 @@
 use proptest::prelude::*;
 use stepwise_graph::ops::{BinaryOp, Concat, Identity, Slice, UnaryOp};
 use stepwise_graph::{NodeId, Pure};
-use stepwise_program::{Action, EdgeId, Instruction, OwnerRouting, Program, Slot};
+use stepwise_program::{Action, EdgeId, Instruction, Program, Slot};
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::{Launch, Transfer, Watermark};
 use stepwise_protocol::{Epoch, PlanId, StepKey, Ticket, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use super::Stage;
-use crate::exchange::route_to_owners;
-use crate::executor::perform::compute;
 use crate::{Event, Executor, Shards};
 
 const RECEIVES: usize = 2;
@@ -88,7 +86,6 @@ impl Bench {
             let mut inputs: Vec<_> = inputs.iter().map(|slot| slots[slot.index()].clone()).collect();
             match action {
                 Action::Compute(pure) => inputs = pure.eval(&mut inputs).unwrap().into_vec(),
-                Action::StitchOne(_) => inputs = compute(action, &mut inputs).unwrap().into_vec(),
                 _ => fetches.push(inputs[0].clone()),
             }
             slots.push(inputs.remove(0));
@@ -158,34 +155,6 @@ fn no_operation_comes_to_wait_for_more() {
         assert!(matches!(bench.deliver(1, &b)[..], [Event::Done(..)]));
     }
     assert_eq!(bench.instructions_now(), RECEIVES + 4);
-}
-
-#[test]
-fn rows_that_are_stitched_into_a_concatenation_are_the_same_even_after_a_change_of_shape() {
-    for axis in 0..2 {
-        let constant = |seed| op(Pure::Constant(vectors(24, seed)[0].reshaped(&[2, 3, 4]).unwrap()), &[]);
-        let stitch = || (Action::StitchOne(0), vec![0, 1]);
-        let concat = op(Concat { axis }, &[2, 4, 3, 5]);
-        let mut bench = Bench::new(vec![
-            constant(100),
-            constant(200),
-            stitch(),
-            stitch(),
-            concat,
-            (Action::Fetch(0), vec![6]),
-        ]);
-        for seed in 0..14 {
-            let mut shape = [2, 3];
-            shape[axis] += usize::from(seed >= 5);
-            let ids = Vec::from_iter((0..shape[0] * shape[1]).map(|at| at as i64 % (seed % 4 + 2)));
-            let routing = OwnerRouting { owners: 1, stride: 1, targets: 1 };
-            let routed = route_to_owners(routing, &[Tensor::from_slice(&shape, &ids).unwrap()]).unwrap();
-            let rows = vectors(4 * routed[1].len(), seed)[0].reshaped(&[routed[1].len(), 4]).unwrap();
-            let received = [routed[0].clone(), rows];
-            assert_eq!(bench.step(&received), Ok(bench.by_definition(&received)));
-        }
-        assert_eq!((bench.executor.tables[&PLAN].wrong_guesses, bench.instructions_now()), (1, RECEIVES + 5));
-    }
 }
 
 proptest! {
