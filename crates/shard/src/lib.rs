@@ -79,6 +79,10 @@ pub struct Shard {
     spare_room: SpareRoom,
     /// See [`Self::take_released_bytes`].
     released_bytes: usize,
+    /// The version that it was loaded at, if that was the variable's first value.
+    first_value: Option<Version>,
+    /// Whether the last restore point to end was given up for its size.
+    has_outgrown_restore_point: bool,
 }
 
 struct Write {
@@ -112,6 +116,7 @@ impl Shard {
 
     /// A shard that holds only `version`, which is the variable's first value except in the `written` rows.
     pub fn loaded(first_row: usize, value: Tensor, version: Version, written: Bitmap) -> Self {
+        let first_value = written.is_clear().then_some(version);
         let changes = Changes::new(version, written);
         Self {
             first_row,
@@ -128,6 +133,8 @@ impl Shard {
             snapshot_room: VecDeque::new(),
             spare_room: SpareRoom::default(),
             released_bytes: 0,
+            first_value,
+            has_outgrown_restore_point: false,
         }
     }
 
@@ -216,9 +223,13 @@ impl Shard {
     }
 
     /// Times how fast its old versions grow. The next fold gives up a restore point that would outgrow its limit within seconds.
+    ///
+    /// A short burst of steps looks the same. So that of a checkpoint is timed only if the one before it did not last either.
     pub fn watch_restore_points(&mut self, now: impl Fn() -> Duration) {
         let limit = restore_point_limit(self.value.bytes().len());
-        self.snapshots.iter_mut().for_each(|kept| kept.watch_growth(limit, &now));
+        let is_in_doubt =
+            |kept: &&mut Snapshot| self.has_outgrown_restore_point || Some(kept.version) == self.first_value;
+        self.snapshots.iter_mut().filter(is_in_doubt).for_each(|kept| kept.watch_growth(limit, &now));
     }
 
     /// Whether [`Self::read`] can give `version` without a copy.
@@ -451,9 +462,13 @@ impl Shard {
             if !watermark.has_passed(kept.tickets.end) {
                 return true;
             }
+            let was_restore_point = kept.is_optional;
             kept.is_optional = !kept.is_pinned(watermark);
-            let is_wanted = !kept.is_optional
-                || is_restore_point(kept, watermark, self.changes.start()) && kept.fits_in(limit);
+            let is_current = is_restore_point(kept, watermark, self.changes.start());
+            let is_wanted = !kept.is_optional || is_current && kept.fits_in(limit);
+            if !is_wanted && (is_current || was_restore_point) {
+                self.has_outgrown_restore_point = is_current;
+            }
             self.released_bytes += if is_wanted { 0 } else { kept.bytes_ever_kept() };
             is_wanted
         });

@@ -523,3 +523,27 @@ fn positions(piece: &RowBatch) -> Vec<i64> {
     let rows = piece.rows.values::<i64>();
     if piece.rows.shape().is_empty() { (rows[0]..).take(piece.values.rows()).collect() } else { rows.into() }
 }
+
+#[test]
+fn a_restore_point_is_given_up_early_only_if_it_is_a_first_value_or_the_last_did_not_last() {
+    const SHARD_ROWS: usize = 2 << 20;
+    const STEP_ROWS: usize = 2 << 10;
+    // How many steps of new rows, which take no time, a restore point at the newest version lasts for.
+    let lasts = |shard: &mut Shard| {
+        let first = shard.head();
+        (1..).find(|&step: &usize| {
+            let version = Version { ticket: Ticket(first.ticket.0 + step as u64), ..first };
+            let mut inputs = [ids((step * STEP_ROWS..).take(STEP_ROWS)), vector(&[1; STEP_ROWS])];
+            shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
+            let restore_point = Some(first.ticket);
+            shard.fold(&Watermark { committed: version.ticket, restore_point, ..Watermark::default() });
+            shard.watch_restore_points(|| Duration::ZERO);
+            !shard.holds(first)
+        })
+    };
+    let zeroes = || Tensor::zeros(DType::I64, &[SHARD_ROWS]).unwrap();
+    let mut restored = Shard::new(0, zeroes(), Version::default());
+    assert_eq!([lasts(&mut restored), lasts(&mut restored)], [Some(129), Some(17)]);
+    let mut fresh = Shard::loaded(0, zeroes(), Version::default(), Bitmap::new(SHARD_ROWS, 8));
+    assert_eq!(lasts(&mut fresh), Some(17));
+}
