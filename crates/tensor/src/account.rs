@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use crate::Result;
+pub use crate::spill::DiskSpace;
 
 /// Smaller tensors are most of all tensors, and too many to count. So a few are drawn at random, and each of those counts for the rest.
 pub(crate) const LEAST_COUNTED_BYTES: usize = 4 << 10;
@@ -32,15 +33,6 @@ pub trait Account: Send + Sync {
     fn disk(&self) -> Option<Arc<dyn Account>> {
         None
     }
-}
-
-/// The state of the disk that tensors are spilled to, which other processes use too.
-#[derive(Clone, Copy, Debug)]
-pub struct DiskSpace {
-    /// What may still be written.
-    pub free_bytes: usize,
-    /// Its size.
-    pub total_bytes: usize,
 }
 
 thread_local! {

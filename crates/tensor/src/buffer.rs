@@ -7,15 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering, fence};
 use std::sync::{Arc, OnceLock};
 
 use crate::account::Charge;
-use crate::{Result, TensorError};
-
-/// Bytes that something else manages, aligned to at least 8.
-pub trait Memory: Send + Sync {
-    /// The contents.
-    fn bytes(&self) -> &[u8];
-    /// The contents, unless they are only borrowed from another process.
-    fn bytes_mut(&mut self) -> Option<&mut [u8]>;
-}
+use crate::{Memory, Result, TensorError};
 
 /// A source of writable [`Memory`]. Workers use one so that kernels write straight into shared memory.
 pub trait Pool: Send + Sync {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use crate::Result;
 use crate::cancel::CancelToken;
-use crate::kernels::Isa;
+use crate::isa::Isa;
 
 /// A kernel waits this long for the last pieces before its thread sleeps, since its core would be slow to wake.
 const LONGEST_SPIN: Duration = Duration::from_micros(500);

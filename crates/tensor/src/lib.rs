@@ -12,7 +12,9 @@ mod form;
 pub mod fused_kernel;
 mod id;
 pub mod idle_cores;
+mod isa;
 pub mod kernels;
+mod memory;
 mod portions;
 mod prefault;
 mod rows;
@@ -21,12 +23,13 @@ pub mod sum;
 mod tensor;
 mod wire;
 
-pub use buffer::{Memory, Pool, is_in_pool, leave_pool_room, limit_tensor_bytes, use_pool};
+pub use buffer::{Pool, is_in_pool, leave_pool_room, limit_tensor_bytes, use_pool};
 pub use dtype::{DType, Element};
 pub use error::{Result, TensorError};
 pub use form::Form;
 pub use half::{bf16, f16};
-pub use kernels::vectorized;
+pub use isa::vectorized;
+pub use memory::Memory;
 pub use rows::{
     ColdBuffer, ColdWriter, NO_ROW, copy_row, for_each_cold_row, prefetch, prefetch_all, prefetch_end,
     prefetch_far, prefetch_near, prefetch_output, rows_ahead, with_row_bytes,

@@ -9,13 +9,21 @@ use std::path::{Path, PathBuf};
 use memmap2::MmapMut;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
-use crate::account::DiskSpace;
 use crate::{Memory, Result, TensorError};
 
 /// Unlike `/tmp`, it is on a disk by convention.
 const DEFAULT_FOLDER: &str = "/var/tmp";
 /// Freeing a file takes about 0.2 s for each GiB, so one of this size is freed on a thread of its own.
 const SLOW_TO_FREE_BYTES: usize = 64 << 20;
+
+/// The state of the disk that tensors are spilled to, which other processes use too.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    /// What may still be written.
+    pub free_bytes: usize,
+    /// Its size.
+    pub total_bytes: usize,
+}
 
 /// The mapping of one file, which it has until it is dropped.
 pub(crate) struct MappedFile(Option<MmapMut>);

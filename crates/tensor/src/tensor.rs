@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::account::{Account, Charge, LEAST_COUNTED_BYTES};
 use crate::buffer::Buffer;
 use crate::cancel::{self, in_stretches};
-use crate::{DType, Element, Form, Memory, Result, TensorError};
+use crate::{DType, Element, Memory, Result, TensorError};
 
 /// The length of each axis.
 pub type Shape = smallvec::SmallVec<[usize; INLINE_AXES]>;
@@ -66,9 +66,9 @@ impl Tensor {
 
     /// A tensor of any form over its bytes from `start`, which must be aligned for that.
     #[inline]
-    pub(crate) fn part(&self, start: usize, form: &Form) -> Self {
-        let bytes = narrowed(self.bytes, start..start + form.bytes());
-        Self { dtype: form.dtype, shape: to_shape(&form.shape), bytes, buffer: self.buffer.clone() }
+    pub(crate) fn part(&self, start: usize, dtype: DType, shape: &[usize]) -> Self {
+        let bytes = narrowed(self.bytes, start..start + shape.iter().product::<usize>() * dtype.size());
+        Self { dtype, shape: to_shape(shape), bytes, buffer: self.buffer.clone() }
     }
 
     /// The bytes that a tensor of this type and shape takes, if it can exist at all.

@@ -104,7 +104,7 @@ impl FusedKernel {
         }
         let tensor = |position: usize| made.get(position).unwrap_or_else(|| &inputs[position - made.len()]);
         let output = |(place, form): &(Place, Form)| {
-            tensor((place.area - FIRST_MADE) as usize).part(place.start as usize, form)
+            tensor((place.area - FIRST_MADE) as usize).part(place.start as usize, form.dtype, &form.shape)
         };
         Ok(self.outputs.iter().map(output).collect())
     }

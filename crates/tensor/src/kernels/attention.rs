@@ -6,7 +6,6 @@
 use std::sync::{Mutex, PoisonError};
 
 use super::checks::check_same_type;
-use super::isa::vectorized;
 use super::matmul::{Matrix, Tiled};
 use super::real::Real;
 use super::reduce::LANES;
@@ -15,6 +14,7 @@ use super::walk::{broadcast, check_stretches, strides};
 use super::{Pairwise, broadcast_to, check_float, sum_to};
 use crate::cancel::{self, Counter};
 use crate::idle_cores::Borrowed;
+use crate::isa::vectorized;
 use crate::{DType, Result, Shape, Tensor, copy_row, ensure, prefetch};
 
 /// What the softmax of one score costs, in multiply-adds.

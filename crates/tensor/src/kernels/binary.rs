@@ -2,11 +2,11 @@
 
 use super::checks::check_same_type;
 use super::elementwise::zip;
-use super::isa::vectorized;
 use super::loops::{PairLoop, Run, each, pairs};
 use super::number::{Float, Integer};
 use super::{Number, math};
 use crate::cancel::in_stretches;
+use crate::isa::vectorized;
 use crate::{DType, Result, Tensor, TensorError, ensure};
 
 named_enum! {

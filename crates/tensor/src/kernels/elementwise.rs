@@ -1,11 +1,11 @@
 //! Runs elementwise loops over tensors, with `cast` and `select`.
 
 use super::checks::{check_condition, check_same_type};
-use super::isa::vectorized;
 use super::loops::{EachLoop, PairLoop, Pairing, Run};
 use super::walk::{Walk, broadcast};
 use super::{Number, broadcast_to};
 use crate::cancel::in_stretches;
+use crate::isa::vectorized;
 use crate::{DType, Result, Tensor};
 
 /// A loop over each element, into a new tensor.

@@ -7,9 +7,9 @@ use bytemuck::{cast, cast_slice, cast_slice_mut};
 use super::checks::check_same_type;
 use super::elementwise::{map, zip};
 use super::functions::{self, exp, sigmoid};
-use super::isa::vectorized;
 use super::loops::{EachLoop, PairLoop, Run};
 use super::real::Real;
+use crate::isa::vectorized;
 use crate::{DType, Result, Tensor, ensure};
 
 named_enum! {

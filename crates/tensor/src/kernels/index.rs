@@ -1,10 +1,10 @@
 //! Kernels that read or write at positions that another tensor gives.
 
 use super::checks::check_same_type;
-use super::isa::vectorized;
 use super::walk::{Around, splice};
 use super::{Number, accumulate, cast, check_ids};
 use crate::cancel::{self, Cancellable, Counter, STRETCH, in_stretches, stretches};
+use crate::isa::vectorized;
 use crate::{DType, Result, Tensor, TensorError, ensure};
 
 /// Ids that are known to lie on an axis.

@@ -5,13 +5,13 @@
 use std::ops::Range;
 
 use super::checks::check_same_type;
-use super::isa::vectorized;
 use super::real::Real;
 use super::reduce::{reduce_group, sum_lines};
 use super::softmax::LINES;
 use super::walk::Around;
 use super::{Pairwise, ReduceOp, accumulate, broadcast_to, check_float, sum_to};
 use crate::cancel::{self, Counter};
+use crate::isa::vectorized;
 use crate::{Result, Tensor, ensure};
 
 /// The choices in which the front ends' layer normalizations differ.

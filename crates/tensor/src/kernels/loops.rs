@@ -4,9 +4,9 @@
 use bytemuck::{cast, cast_slice, cast_slice_mut};
 
 use super::Number;
-use super::isa::vectorized;
 use super::walk::Walk;
 use crate::cancel::{Counter, in_stretches};
+use crate::isa::vectorized;
 
 /// Fills an output from an input, or from itself if there is none.
 pub(super) type EachLoop = fn(&mut [u8], Option<&[u8]>);

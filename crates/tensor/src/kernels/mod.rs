@@ -25,7 +25,6 @@ mod functions;
 mod gelu;
 mod halves;
 mod index;
-mod isa;
 mod keys;
 mod layer_norm;
 mod layout;
@@ -54,7 +53,6 @@ pub use gelu::{GeluForm, gelu, gelu_gradient};
 pub use index::{
     add_to_segments, arange, gather, one_hot, repeat, scatter, segment_max, segment_sum, take_along_axis,
 };
-pub use isa::{Isa, vectorized};
 pub use keys::{Admission, Buckets, admit_keys, find_keys, home_of, list_absent};
 pub use layer_norm::{NormRules, large_variance, layer_norm, layer_norm_gradient};
 pub use layout::{Stride, broadcast_to, concat, pad, slice, transpose, unslice};
@@ -66,3 +64,5 @@ pub use pairwise::Pairwise;
 pub use reduce::{ReduceOp, cumsum, reduce, sum_to};
 pub use sort::argsort;
 pub use unary::{UnaryOp, unary};
+
+pub use crate::isa::{Isa, vectorized};

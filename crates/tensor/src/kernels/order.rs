@@ -1,9 +1,9 @@
 //! Kernels that compare elements with each other.
 
-use super::isa::vectorized;
 use super::walk::{Around, splice};
 use super::{Number, argsort};
 use crate::cancel::{Cancellable, Counter, in_stretches, stretches};
+use crate::isa::vectorized;
 use crate::{DType, Element, Result, Tensor, TensorError, ensure};
 
 /// A line is searched this many elements at a time, so that a second look finds them in the nearest cache.

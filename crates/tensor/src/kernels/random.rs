@@ -4,9 +4,9 @@
 
 use std::f64::consts::PI;
 
-use super::isa::vectorized;
 use super::number::Float;
 use super::{Number, math};
+use crate::isa::vectorized;
 use crate::{DType, Result, Tensor, ensure};
 
 /// 2⁶⁴ over the golden ratio.

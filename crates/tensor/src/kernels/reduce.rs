@@ -4,13 +4,13 @@
 //! goes to lane `i % LANES` and the lanes are then folded in halves. Otherwise whole rows are combined one after
 //! another. Either way, a long group is first cut into the leaves of a [`Pairwise`] tree.
 
-use super::isa::vectorized;
 use super::loops::each;
 use super::matmul::Tiled;
 use super::number::Float;
 use super::walk::{Around, check_stretches};
 use super::{AxisSet, Number, Pairwise, accumulate, check_condition, check_float};
 use crate::cancel::{self, Cancellable, Counter, STRETCH, in_stretches, stretches};
+use crate::isa::vectorized;
 use crate::{DType, Result, Shape, Tensor, TensorError, ensure};
 
 /// How many partial results a reduction along the last axis keeps. Changing it changes the bits of sums.

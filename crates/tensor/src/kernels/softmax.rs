@@ -1,12 +1,12 @@
 //! Softmax along the last axis, and its gradient. A few lines at a time take all their passes in the first-level cache.
 
 use super::functions;
-use super::isa::vectorized;
 use super::matmul::Tiled;
 use super::real::Real;
 use super::reduce::sum_lines;
 use crate::Result;
 use crate::cancel::{Counter, in_stretches};
+use crate::isa::vectorized;
 
 /// How many lines are taken at once, which is as many as a vector has lanes.
 pub(super) const LINES: usize = 16;

@@ -5,9 +5,9 @@
 //! Short lines go through a sorting network several at a time, with one line in each lane of a vector.
 
 use super::Number;
-use super::isa::vectorized;
 use super::walk::Around;
 use crate::cancel::{self, Cancellable, stretches};
+use crate::isa::vectorized;
 use crate::{DType, Result, Tensor};
 
 /// Every record starts with the bits 001. It is then also an ordinary positive `f64`, and records are in the same order as

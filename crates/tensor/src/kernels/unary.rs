@@ -1,10 +1,10 @@
 //! Functions of one element.
 
 use super::elementwise::map;
-use super::isa::vectorized;
 use super::loops::{EachLoop, each};
 use super::real::Real;
 use super::{Number, functions, math, random};
+use crate::isa::vectorized;
 use crate::{DType, Result, Tensor, ensure};
 
 named_enum! {

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::kernels::isa::vectorized;
+use crate::isa::vectorized;
 use crate::kernels::{Number, Pairwise};
 
 /// How many leaves run side by side.
