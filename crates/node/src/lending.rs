@@ -1,7 +1,8 @@
 //! Lends the cores that a machine's tasks leave idle to the kernels of those that are still at work.
 //!
-//! A thread that helps is sent to the very core that is idle, since Linux would often queue it behind the one that woke it. It leaves as
-//! soon as a task needs a core. Other programs' threads are not counted, so one that has had to wait for its core rests for a while.
+//! A thread that helps is sent to the very core that is idle, since Linux would often queue it behind the one that woke it. It stays from
+//! one kernel to the next, and leaves as soon as a task needs a core.
+//! Other programs' threads are not counted, so one that has had to wait for its core rests for a while.
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
@@ -11,14 +12,21 @@ use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_getcpu, sched
 use rustix::time::{ClockId, clock_gettime};
 use stepwise_fabric::local::{BusyCores, Seat};
 use stepwise_tensor::idle_cores::{self, Core, Job};
+use stepwise_tensor::knob;
 
-/// A core is borrowed only for about this many multiply-adds, since it is slow to wake. Less made small models slower.
-const LEAST_SHARE: usize = 32 << 20;
+/// A thread that is already waiting on its core is given a part in a kernel for about this many multiply-adds.
+const LEAST_SHARE: usize = 1 << 20;
+/// A core is slow to wake, so a task wakes one only for each so many multiply-adds that it has had since it last slept.
+const SHARE_FOR_WAKING: usize = 32 << 20;
 /// The most cores that one task borrows.
-const MOST_BORROWED: usize = 3;
+const MOST_BORROWED: usize = 6;
+/// A borrowed core waits this long for its task's next kernel.
+const LONGEST_STAY: Duration = Duration::from_micros(500);
 /// A thread that helps a kernel may wait for this long in all, without a sign that others want its core.
 const ORDINARY_WAIT: Duration = Duration::from_micros(500);
-/// It rests for this many times as long as it has waited beyond that.
+/// It leaves once it has waited for this long.
+const LONGEST_WAIT: Duration = Duration::from_millis(2);
+/// It rests for this many times as long as it has waited beyond the ordinary.
 const REST_PER_WAIT: u32 = 8;
 /// It rests for no longer than this.
 const LONGEST_REST: Duration = Duration::from_millis(200);
@@ -39,6 +47,10 @@ struct State {
     started: usize,
     /// Those that have no job, each with the time at which it will have rested.
     free: Vec<(Helper, Instant)>,
+    /// Those that have a core, and where each takes its jobs from.
+    staying: Vec<(Pid, Sender<Job>)>,
+    /// The shares of [`LEAST_SHARE`] in the task's kernels since it last slept.
+    shares: usize,
 }
 
 struct Helper {
@@ -47,8 +59,9 @@ struct Helper {
 }
 
 struct Errand {
-    job: Job,
+    jobs: Receiver<Job>,
     helper: Helper,
+    core: usize,
     seat: Seat,
     /// The cores that the thread may use once it runs.
     allowed: CpuSet,
@@ -61,9 +74,9 @@ impl Helpers {
         let helpers = Arc::new(Self { busy, position, state: Mutex::default() });
         let own = helpers.clone();
         idle_cores::lend(
-            LEAST_SHARE,
+            LEAST_SHARE * knob!("K_SHARE", 1),
             Box::new(move |wanted| {
-                own.note_wake();
+                own.busy.note_main_thread(sched_getcpu());
                 own.find(wanted)
             }),
         );
@@ -71,8 +84,9 @@ impl Helpers {
         helpers
     }
 
-    /// The main thread may be on another core.
+    /// The main thread has slept, and may be on another core.
     pub(super) fn note_wake(&self) {
+        self.state().shares = 0;
         self.busy.note_main_thread(sched_getcpu());
     }
 
@@ -80,24 +94,18 @@ impl Helpers {
     pub(super) fn beside_main_thread(self: &Arc<Self>, work: impl FnOnce()) {
         let (own, seat) = (self.clone(), self.busy.take_seat(sched_getcpu()));
         idle_cores::lend(
-            LEAST_SHARE,
+            LEAST_SHARE * knob!("K_SHARE", 1),
             Box::new(move |wanted| {
                 seat.iter().for_each(|seat| seat.note(sched_getcpu()));
                 own.find(wanted)
             }),
         );
         work();
-        idle_cores::lend(LEAST_SHARE, Box::new(|_| Vec::new()));
+        idle_cores::lend(LEAST_SHARE * knob!("K_SHARE", 1), Box::new(|_| Vec::new()));
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn threads_at_work(&self) -> usize {
-        let mut threads = 0;
-        self.busy.for_each(|_, _| threads += 1);
-        threads
     }
 
     fn find(self: &Arc<Self>, wanted: usize) -> Vec<Core> {
@@ -107,28 +115,71 @@ impl Helpers {
             threads += 1;
             tasks += usize::from(last_task.replace(task) != Some(task));
         });
-        let count = fair_share(*CORES, threads, tasks).min(wanted);
-        let Some(allowed) = (count > 0).then(|| sched_getaffinity(None).ok()).flatten() else {
-            return Vec::new();
+        let (wanted, earned, staying) = {
+            let mut state = self.state();
+            state.shares = state.shares.saturating_add(wanted + 1);
+            let earned = (state.shares / (knob!("K_WAKE", SHARE_FOR_WAKING >> 20) / knob!("K_SHARE", 1)))
+                .saturating_sub(1);
+            (
+                wanted.min(fair_share(*CORES, tasks)).min(knob!("K_MOST", MOST_BORROWED)),
+                earned,
+                state.staying.len(),
+            )
         };
-        let is_idle = |&core: &usize| allowed.is_set(core) && !taken.is_set(core);
-        let mut idle = Vec::from_iter((0..CpuSet::MAX_CPU).filter(is_idle));
-        // Tasks that ask at once then seldom pick the same.
-        let first = self.position % idle.len().max(1);
-        idle.rotate_left(first);
-        idle.into_iter().take(count).map_while(|core| self.reserve(core, allowed)).collect()
+        let more = wanted.min(earned).saturating_sub(staying).min(CORES.saturating_sub(threads));
+        if let Some(allowed) = (more > 0).then(|| sched_getaffinity(None).ok()).flatten() {
+            let is_idle = |&core: &usize| allowed.is_set(core) && !taken.is_set(core);
+            let mut idle = Vec::from_iter((0..CpuSet::MAX_CPU).filter(is_idle));
+            // Tasks that ask at once then seldom pick the same.
+            let first = self.position % idle.len().max(1);
+            idle.rotate_left(first);
+            idle.into_iter().take(more).try_for_each(|core| self.send_helper(core, allowed));
+        }
+        self.staying(wanted)
     }
 
-    fn reserve(self: &Arc<Self>, core: usize, allowed: CpuSet) -> Option<Core> {
-        let (seat, helper) = (self.busy.take_seat(core)?, self.free_helper()?);
-        Some(Box::new(move |job| {
-            let mut only = CpuSet::new();
-            only.set(core);
-            // If the system refuses, the thread merely wakes wherever the system likes.
-            let _ = sched_setaffinity(Some(helper.thread), &only);
-            let _ =
-                helper.errands.clone().send(Errand { job, helper, seat, allowed, sent_at: Instant::now() });
-        }))
+    /// At most so many of the cores that the task has. The job of one that is just leaving never starts.
+    fn staying(&self, most: usize) -> Vec<Core> {
+        let core = |jobs: Sender<Job>| Box::new(move |job| drop(jobs.send(job))) as Core;
+        self.state().staying.iter().take(most).map(|(_, jobs)| core(jobs.clone())).collect()
+    }
+
+    fn send_helper(self: &Arc<Self>, core: usize, allowed: CpuSet) -> Option<()> {
+        let (seat, helper, (sender, jobs)) = (self.busy.take_seat(core)?, self.free_helper()?, channel());
+        self.state().staying.push((helper.thread, sender));
+        let mut only = CpuSet::new();
+        only.set(core);
+        // If the system refuses, the thread merely wakes wherever the system likes.
+        let _ = sched_setaffinity(Some(helper.thread), &only);
+        helper
+            .errands
+            .clone()
+            .send(Errand { jobs, helper, core, seat, allowed, sent_at: Instant::now() })
+            .ok()
+    }
+
+    /// Whether a helper on this core is in nobody's way.
+    fn may_stay_on(&self, own: usize) -> bool {
+        let (mut threads, mut here) = (0, 0);
+        self.busy.for_each(|core, _| (threads, here) = (threads + 1, here + usize::from(core == own)));
+        threads <= *CORES && here <= 1
+    }
+
+    /// Runs jobs until they stop coming, or the core is needed.
+    fn stay(&self, jobs: &Receiver<Job>, may_stay: &dyn Fn() -> bool) {
+        let mut worked_at = Instant::now();
+        while may_stay() {
+            match jobs.try_recv() {
+                Ok(job) => {
+                    job.run(may_stay);
+                    worked_at = Instant::now();
+                }
+                Err(_) if worked_at.elapsed() < LONGEST_STAY * knob!("K_STAY", 10) as u32 / 10 => {
+                    std::thread::yield_now()
+                }
+                Err(_) => return,
+            }
+        }
     }
 
     fn free_helper(self: &Arc<Self>) -> Option<Helper> {
@@ -149,20 +200,22 @@ impl Helpers {
         super::threads::set_policy(libc::SCHED_BATCH);
         let processor_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
         self.state().free.push((Helper { thread: gettid(), errands }, Instant::now()));
-        for Errand { job, helper, seat, allowed, sent_at } in inbox {
+        for Errand { jobs, helper, core, seat, allowed, sent_at } in inbox {
             let taken_before = processor_time();
+            let waited = || sent_at.elapsed().saturating_sub(processor_time().saturating_sub(taken_before));
             let _ = sched_setaffinity(None, &allowed);
-            job.run(&|| self.threads_at_work() <= *CORES);
+            self.stay(&jobs, &|| self.may_stay_on(core) && waited() < LONGEST_WAIT);
+            let mut state = self.state();
+            state.staying.retain(|&(thread, _)| thread != helper.thread);
+            state.free.push((helper, Instant::now() + rest_after(waited())));
             drop(seat);
-            let waited = sent_at.elapsed().saturating_sub(processor_time().saturating_sub(taken_before));
-            self.state().free.push((helper, Instant::now() + rest_after(waited)));
         }
     }
 }
 
-/// How many cores a task may borrow while so many `threads` of so many `tasks` are at work.
-fn fair_share(cores: usize, threads: usize, tasks: usize) -> usize {
-    cores.saturating_sub(tasks).div_ceil(tasks.max(1)).min(cores.saturating_sub(threads))
+/// How many cores a task may borrow while so many `tasks` are at work.
+fn fair_share(cores: usize, tasks: usize) -> usize {
+    cores.saturating_sub(tasks).div_ceil(tasks.max(1))
 }
 
 fn rest_after(waited: Duration) -> Duration {

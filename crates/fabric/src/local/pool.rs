@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use stepwise_tensor::{Memory, Pool, prefetch_all};
 
+use super::mapping::HUGE_PAGE_BYTES;
 use super::space::Space;
 use super::{Segment, huge_pages};
 
@@ -23,6 +24,8 @@ const LARGE_BYTES: usize = 256 << 10;
 const CLASSES: usize = 4 * (LARGE_BYTES / LEAST_SHARED_BYTES).ilog2() as usize + 1;
 /// Giving back this many pages takes tens of milliseconds, so it is left to a thread of its own.
 const SLOW_TO_DISCARD_BYTES: usize = 128 << 20;
+/// A block from half a huge page up to this size starts on huge pages, which costs less than faulting small ones in and moving them later.
+const MOST_ENLARGED_AT_ONCE: usize = 32 << 20;
 /// A region may keep this much memory, however little room its process has.
 const LEAST_ROOM_BYTES: usize = 8 << 20;
 /// Shared memory that no tensor has used for this long, or at most twice as long, goes back to the system.
@@ -116,9 +119,14 @@ impl RegionPool {
     #[inline(never)]
     fn carve(&self, mut state: MutexGuard<State>, bytes: usize) -> Option<usize> {
         state.make_room(bytes);
-        let start = state.space.take(bytes, bytes <= LARGE_BYTES);
+        let start = state.space.take(bytes, bytes <= LARGE_BYTES)?;
+        let is_huge = (HUGE_PAGE_BYTES / 2..=MOST_ENLARGED_AT_ONCE).contains(&bytes)
+            && stepwise_tensor::knob!("K_HUGE", 1) == 1;
+        let fresh = is_huge.then(|| state.space.take_fresh_pages(start..start + bytes));
         self.keep_within_room(state);
-        start
+        // If the system has no huge page, small ones will do.
+        fresh.into_iter().flatten().for_each(|page| drop(self.segment().enlarge_page(page)));
+        Some(start)
     }
 
     #[inline(never)]

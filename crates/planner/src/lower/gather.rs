@@ -56,6 +56,8 @@ impl Lowering<'_> {
         let term = self.input(0).node;
         let partials = if self.flow.runs_in_its_sum(term) {
             self.make_and_sum(term)
+        } else if self.is_made_on_holders(term) {
+            vec![Partial { first_replica: 0, wire: self.make_on_holders(term) }]
         } else {
             self.merge_locally(Merge::Sum)
         };

@@ -9,6 +9,7 @@ mod halves;
 mod keys;
 mod listed_rows;
 mod owners;
+mod products;
 mod relays;
 mod routers;
 mod sharded;
@@ -70,6 +71,7 @@ pub(crate) fn lower(
         pools: Pools::default(),
         candidates: Candidates::default(),
         load: Load::of(flow, placement),
+        product_seconds: FxHashMap::default(),
         found_keys: FxHashMap::default(),
         writes: Writes::new(flow),
         owners: Owners::default(),
@@ -127,6 +129,8 @@ struct Lowering<'a> {
     pools: Pools,
     candidates: Candidates,
     load: Load,
+    /// The time that each task has been given to make replicas' products.
+    product_seconds: FxHashMap<TaskId, f64>,
     /// By the variable of the buckets, and a shard's keys.
     found_keys: FxHashMap<(stepwise_graph::VariableRef, WireId), keys::Found>,
     writes: Writes,
@@ -141,7 +145,7 @@ impl Lowering<'_> {
         self.gate = node.after.iter().map(|&after| self.token(after)).collect();
         let single = |wire| vec![Wires::from_slice(&[wire])];
         self.pieces[id.index()] = match &node.op {
-            Op::Pure(_) if self.flow.runs_in_its_sum(id) => Vec::new(),
+            Op::Pure(_) if self.flow.runs_in_its_sum(id) || self.is_made_on_holders(id) => Vec::new(),
             Op::Pure(_) if self.flow.bags.skipped.contains(&id) => Vec::new(),
             Op::Pure(_) if let Some(parts) = self.flow.bags.joins.get(&id) => self.join_bags(parts),
             Op::Pure(sum) if let Some(&lookup) = self.flow.bags.lookups.get(&id) => self.pool(sum, lookup),

@@ -5,17 +5,20 @@ use super::loops::{EachLoop, PairLoop, Pairing, Run};
 use super::walk::{Walk, broadcast};
 use super::{Number, broadcast_to};
 use crate::cancel::in_stretches;
+use crate::idle_cores::Borrowed;
 use crate::isa::vectorized;
-use crate::{DType, Result, Tensor};
+use crate::{DType, Result, Shape, Tensor};
 
 /// A loop over each element, into a new tensor.
 fn convert(kernel: EachLoop, x: &Tensor, dtype: DType) -> Result<Tensor> {
     let mut output = Tensor::scratch(dtype, x.shape())?;
     // A loop stops at the end of its output. Sizes are powers of two, so shifts convert between them.
     let [from, to] = [x.dtype(), dtype].map(|dtype| dtype.size().trailing_zeros());
-    in_stretches(output.bytes_mut(), |start, stretch| {
-        kernel(stretch, Some(&x.bytes()[start >> to << from..]))
-    });
+    let x = x.bytes();
+    Borrowed::for_bytes(2 * x.len()).fill(output.bytes_mut(), dtype.size(), |first, piece| {
+        in_stretches(piece, |start, stretch| kernel(stretch, Some(&x[(first + start) >> to << from..])));
+        Ok(())
+    })?;
     Ok(output)
 }
 
@@ -24,7 +27,10 @@ pub(super) fn map(kernel: EachLoop, x: &mut Tensor, dtype: DType) -> Result<Tens
     if dtype != x.dtype() || !x.is_exclusive() {
         return convert(kernel, x, dtype);
     }
-    in_stretches(x.bytes_mut(), |_, stretch| kernel(stretch, None));
+    Borrowed::for_bytes(2 * x.bytes().len()).fill(x.bytes_mut(), dtype.size(), |_, piece| {
+        in_stretches(piece, |_, stretch| kernel(stretch, None));
+        Ok(())
+    })?;
     Ok(x.clone())
 }
 
@@ -35,20 +41,54 @@ pub(super) fn zip(kernel: PairLoop, a: &mut Tensor, b: &mut Tensor, dtype: DType
         kernel(output.bytes_mut(), Run::Each(a.bytes()), Run::Each(b.bytes()));
         return Ok(output);
     }
-    let shape = broadcast(a.shape(), b.shape())?;
-    let pairing = Pairing::new(&shape, [a.shape(), b.shape()], [a.dtype().size(), dtype.size()]);
+    let (shape, sizes) = (broadcast(a.shape(), b.shape())?, [a.dtype().size(), dtype.size()]);
+    let shapes = [a.shape(), b.shape()].map(Shape::from_slice);
+    let drive = |output: &mut [u8], operands: [Option<&[u8]>; 2]| {
+        let (cores, shapes) = (Borrowed::for_bytes(3 * output.len()), [&shapes[0][..], &shapes[1]]);
+        if !cores.is_alone() {
+            return drive_in_bands(cores, kernel, (output, &shape), (operands, shapes), sizes);
+        }
+        Pairing::new(&shape, shapes, sizes).drive(kernel, output, operands);
+        Ok(())
+    };
     let fits = |x: &mut Tensor| x.dtype() == dtype && x.shape().iter().eq(&shape) && x.is_exclusive();
     if fits(a) {
-        pairing.drive(kernel, a.bytes_mut(), [None, Some(b.bytes())]);
+        drive(a.bytes_mut(), [None, Some(b.bytes())])?;
         Ok(a.clone())
     } else if fits(b) {
-        pairing.drive(kernel, b.bytes_mut(), [Some(a.bytes()), None]);
+        drive(b.bytes_mut(), [Some(a.bytes()), None])?;
         Ok(b.clone())
     } else {
         let mut output = Tensor::scratch(dtype, &shape)?;
-        pairing.drive(kernel, output.bytes_mut(), [Some(a.bytes()), Some(b.bytes())]);
+        drive(output.bytes_mut(), [Some(a.bytes()), Some(b.bytes())])?;
         Ok(output)
     }
+}
+
+/// [`Pairing::drive`] on several cores, which divide the first axis that is longer than one.
+#[inline(never)]
+fn drive_in_bands(
+    cores: Borrowed,
+    kernel: PairLoop,
+    (output, shape): (&mut [u8], &[usize]),
+    (operands, shapes): ([Option<&[u8]>; 2], [&[usize]; 2]),
+    sizes: [usize; 2],
+) -> Result<()> {
+    let row = &shape[shape.iter().position(|&length| length > 1).unwrap_or(0) + 1..];
+    let row_bytes = row.iter().product::<usize>() * sizes[1];
+    cores.fill(output, row_bytes, |start, band| {
+        let (first, rows) = (start / row_bytes, band.len() / row_bytes);
+        let [(a, a_shape), (b, b_shape)] = [0, 1].map(|side| {
+            let (mut shape, mut skipped) = (Shape::from_slice(shapes[side]), 0);
+            if let Some(axis) = shape.len().checked_sub(row.len() + 1).filter(|&axis| shape[axis] > 1) {
+                (shape[axis], skipped) = (rows, first * shape[axis + 1..].iter().product::<usize>());
+            }
+            (operands[side].map(|bytes| &bytes[skipped * sizes[0]..]), shape)
+        });
+        let shape = Shape::from_iter([rows].iter().chain(row).copied());
+        Pairing::new(&shape, [&a_shape, &b_shape], sizes).drive(kernel, band, [a, b]);
+        Ok(())
+    })
 }
 
 /// `x` in another type. Floats become integers by truncating and saturating, and NaN becomes zero.

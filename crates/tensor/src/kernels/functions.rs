@@ -52,6 +52,13 @@ pub(super) fn exp<T: Real>(x: T) -> T {
     scale(T::ONE + excess, doublings)
 }
 
+/// [`exp`] of a NaN or of a number within 80 of zero, whose result is far from both ends of the type's range.
+#[inline(always)]
+pub(super) fn moderate_exp<T: Real>(x: T) -> T {
+    let (doublings, excess) = reduce_exp(x);
+    (T::ONE + excess) * T::power_of_two(doublings)
+}
+
 /// Beyond this size, either `exp(x)` or the 1 is lost to rounding in `exp(x) - 1`.
 const SATURATION: f64 = 40.0;
 

@@ -11,8 +11,14 @@ use super::softmax::LINES;
 use super::walk::Around;
 use super::{Pairwise, ReduceOp, accumulate, broadcast_to, check_float, sum_to};
 use crate::cancel::{self, Counter};
+use crate::idle_cores::Borrowed;
 use crate::isa::vectorized;
 use crate::{Result, Tensor, ensure};
+
+/// A normalization takes as long as this many plain passes over its input.
+const PASSES: usize = 4;
+/// Threads that share a gradient take subtrees of its sums with at most about this many elements.
+const PIECE_ELEMENTS: usize = 32 << 10;
 
 /// The choices in which the front ends' layer normalizations differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
@@ -54,7 +60,9 @@ pub fn layer_norm(inputs: [&Tensor; 5], rules: NormRules) -> Result<Tensor> {
     let (scale, bias) = (broadcast_to(scale, &[width])?, broadcast_to(bias, &[width])?);
     let mut y = Tensor::scratch(x.dtype(), x.shape())?;
     for_type!(floats, x.dtype(), |T| {
-        Norm::<T>::new([x, mean, &scale, epsilon], rules).forward(y.values_mut(), bias.values())?;
+        let (norm, bias) = (Norm::<T>::new([x, mean, &scale, epsilon], rules), bias.values());
+        let cores = Borrowed::for_bytes(PASSES * x.bytes().len());
+        cores.fill(y.values_mut(), LINES * width, |start, y| norm.after(start / width).forward(y, bias))?;
         Ok(y)
     })
 }
@@ -78,7 +86,7 @@ pub fn layer_norm_gradient(inputs: [&Tensor; 5], grad: &Tensor, rules: NormRules
     let wide = broadcast_to(scale, &[width])?;
     let [of_scale, of_bias] = for_type!(floats, x.dtype(), |T| {
         let norm = Norm::<T>::new([x, mean, &wide, epsilon], rules);
-        norm.backward(0..mean.len(), grad.values(), of_x.values_mut(), of_mean.values_mut())
+        norm.backward_on_idle_cores(grad.values(), of_x.values_mut(), of_mean.values_mut())
     })?;
     Ok([of_x, of_mean, sum_to(&of_scale, scale.shape())?, sum_to(&of_bias, bias.shape())?])
 }
@@ -87,6 +95,11 @@ impl<'a, T: Real> Norm<'a, T> {
     fn new(inputs: [&'a Tensor; 4], rules: NormRules) -> Self {
         let [x, means, scale, epsilon] = inputs.map(Tensor::values);
         Self { x, means, scale, epsilon: epsilon[0], rules }
+    }
+
+    /// The same without its first rows.
+    fn after(&self, rows: usize) -> Self {
+        Self { x: &self.x[rows * self.scale.len()..], means: &self.means[rows..], ..*self }
     }
 
     /// The variances of the rows from `first` that fit in `room`, which are at most [`LINES`].
@@ -143,6 +156,54 @@ impl<'a, T: Real> Norm<'a, T> {
                 Ok(())
             },
         )
+    }
+
+    /// [`Self::backward`] for all the rows.
+    fn backward_on_idle_cores(
+        &self,
+        grad: &[T],
+        mut of_x: &mut [T],
+        mut of_means: &mut [T],
+    ) -> Result<[Tensor; 2]> {
+        let (rows, width) = (self.means.len(), self.scale.len());
+        // The memory of other threads is not counted, so their leaves must be small.
+        let is_shared = (2..=PIECE_ELEMENTS / LINES).contains(&width);
+        let cores = Borrowed::for_bytes(if is_shared { 2 * PASSES * size_of_val(grad) } else { 0 });
+        if cores.is_alone() {
+            return self.backward(0..rows, grad, of_x, of_means);
+        }
+        let counts = Pairwise::ROWS.subtrees(rows, PIECE_ELEMENTS / width);
+        let mut sums = Tensor::scratch(T::DTYPE, &[counts.len(), 2, width])?;
+        let pieces = counts.iter().zip(sums.values_mut::<T>().chunks_exact_mut(2 * width)).map_while(
+            |(&(count, _), sums)| {
+                Some((
+                    rows - of_means.len(),
+                    of_x.split_off_mut(..count * width)?,
+                    of_means.split_off_mut(..count)?,
+                    sums,
+                ))
+            },
+        );
+        cores.share(pieces, |pieces| {
+            for (first, of_x, of_means, sums) in pieces {
+                let own =
+                    self.after(first).backward(0..of_means.len(), &grad[first * width..], of_x, of_means)?;
+                sums.chunks_exact_mut(width)
+                    .zip(own)
+                    .for_each(|(sum, own)| sum.copy_from_slice(own.values()));
+            }
+            Ok(())
+        })?;
+        let mut waiting = Vec::<&mut [T]>::new();
+        for (mut sum, (_, joins)) in sums.values_mut().chunks_exact_mut(2 * width).zip(counts) {
+            for earlier in waiting.split_off(waiting.len() - joins).into_iter().rev() {
+                accumulate(earlier, sum);
+                sum = earlier;
+            }
+            waiting.push(sum);
+        }
+        let (of_scale, of_bias) = waiting[0].split_at(width);
+        Ok([Tensor::from_slice(&[width], of_scale)?, Tensor::from_slice(&[width], of_bias)?])
     }
 
     /// Writes the gradients of some rows and their means, and gives their share of those of the scale and the bias.

@@ -1,10 +1,13 @@
 //! Kernels that move elements without looking at them.
 
+use std::ops::Range;
+
 use super::checks::check_same_type;
 use super::matmul::transpose_matrices;
 use super::walk::{Around, Walk, check_stretches, splice, strides};
 use super::{check_axis, check_permutation};
 use crate::cancel::{self, Counter, in_stretches};
+use crate::idle_cores::Borrowed;
 use crate::{
     Element, Result, Shape, Tensor, TensorError, copy_row, ensure, mismatch, prefetch, prefetch_output,
 };
@@ -210,30 +213,43 @@ pub fn concat(parts: &[Tensor], axis: usize) -> Result<Tensor> {
     }
     let mut output = Tensor::scratch(first.dtype(), &splice(shape, axis, &[length]))?;
     let (Runs { blocks, row_bytes }, whole) = (Runs::of(&output, axis)?, output.bytes_mut());
+    let block_bytes = length * row_bytes;
+    if blocks > 0 {
+        Borrowed::for_bytes(2 * whole.len()).fill(whole, BLOCKS_AT_ONCE * block_bytes, |start, piece| {
+            let blocks = start / block_bytes..(start + piece.len()) / block_bytes;
+            join_blocks(piece, blocks, parts, |part| part.shape()[axis] * row_bytes);
+            Ok(())
+        })?;
+    }
+    Ok(output)
+}
+
+/// Fills some blocks of a concatenation, each of which has one run of every part.
+fn join_blocks(
+    whole: &mut [u8],
+    blocks: Range<usize>,
+    parts: &[Tensor],
+    run_bytes: impl Fn(&Tensor) -> usize,
+) {
+    let (block_bytes, mut covered) = (whole.len() / blocks.len(), Counter::default());
     // The output's lines are filled by all the parts while they are in the cache.
-    let (band, mut covered) = (
-        if whole.len() / blocks.max(1) >= FAR_BYTES { BLOCKS_AT_ONCE } else { blocks.max(1) },
-        Counter::default(),
-    );
-    for start in (0..blocks).step_by(band) {
-        let (end, mut first) = (blocks.min(start + band), 0);
+    let band = if block_bytes >= FAR_BYTES { BLOCKS_AT_ONCE } else { blocks.len() };
+    for start in blocks.clone().step_by(band) {
+        let (end, mut first) = (blocks.end.min(start + band), 0);
         for (index, part) in parts.iter().enumerate() {
-            let (bytes, source) = (part.shape()[axis] * row_bytes, part.bytes());
+            let (bytes, source) = (run_bytes(part), part.bytes());
             // A part's runs for one band are too few for the processor to fetch them ahead by itself.
-            if let Some(later) = parts.get(index + PARTS_AHEAD).filter(|_| band < blocks) {
-                let bytes = later.shape()[axis] * row_bytes;
+            if let Some(later) = parts.get(index + PARTS_AHEAD).filter(|_| band < blocks.len()) {
+                let bytes = run_bytes(later);
                 later.bytes()[start * bytes..end * bytes].chunks(512).take(BLOCKS_AT_ONCE).for_each(prefetch);
             }
             for block in start..end {
-                prefetch_output(&whole[block * length * row_bytes + first..][..bytes]);
+                let run = &mut whole[(block - blocks.start) * block_bytes + first..][..bytes];
+                prefetch_output(run);
                 covered.add(bytes);
-                copy_row(
-                    &mut whole[block * length * row_bytes + first..][..bytes],
-                    &source[block * bytes..][..bytes],
-                );
+                copy_row(run, &source[block * bytes..][..bytes]);
             }
             first += bytes;
         }
     }
-    Ok(output)
 }

@@ -25,6 +25,15 @@ impl Pairwise {
         (terms > self.leaf).then(|| (terms / 2).next_multiple_of(ALIGNMENT))
     }
 
+    /// Cuts a tree into subtrees that are leaves or have at `most` so many terms. Gives each one's terms, and how many of the latest
+    /// unjoined results it then joins.
+    pub(super) fn subtrees(self, terms: usize, most: usize) -> Vec<(usize, usize)> {
+        let Some(first) = self.split(terms).filter(|_| terms > most) else { return vec![(terms, 0)] };
+        let mut all = [self.subtrees(first, most), self.subtrees(terms - first, most)].concat();
+        all.last_mut().expect("there are at least two").1 += 1;
+        all
+    }
+
     /// How many partial results must be kept at once, besides the one being made.
     pub(super) fn height(self, terms: usize) -> usize {
         self.split(terms).map_or(0, |first| 1 + self.height(first.max(terms - first)))

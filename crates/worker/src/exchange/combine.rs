@@ -79,7 +79,7 @@ pub(super) fn sum_mentions<'a, T: Addend>(
 ) -> Result<()> {
     let mut starts = &map.starts[ids.start..=ids.end];
     let cores = cores_for_rows((starts[ids.len()] - starts[0]) as usize, width);
-    if cores.threads() == 1 {
+    if cores.is_alone() {
         sum_some(starts, map.mentions, leaves, width, term, sums);
         return Ok(());
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 use stepwise_tensor::cancel::Counter;
+use stepwise_tensor::idle_cores::Borrowed;
 use stepwise_tensor::sum::Addend;
 use stepwise_tensor::{Result, Tensor, copy_row, prefetch, prefetch_output, vectorized, with_addend};
 
@@ -110,10 +111,14 @@ pub(crate) fn tree_sum(leaves: &[u32], terms: &[Tensor]) -> Result<Tensor> {
         return Ok(first.clone());
     }
     let mut total = Tensor::scratch(first.dtype(), first.shape())?;
+    let cores = Borrowed::for_bytes(terms.len() * first.bytes().len());
     with_addend!(first.dtype(), T => {
-        let terms: Vec<&[T]> = terms.iter().map(Tensor::values).collect();
-        sum_slices(&mut Tree::new(), leaves, &terms, total.values_mut());
-    });
+        cores.fill(total.values_mut(), COLUMNS, |start, sum| {
+            let terms = Vec::from_iter(terms.iter().map(|term| &term.values::<T>()[start..]));
+            sum_slices(&mut Tree::new(), leaves, &terms, sum);
+            Ok(())
+        })
+    })?;
     Ok(total)
 }
 

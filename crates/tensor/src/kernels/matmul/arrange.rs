@@ -171,6 +171,17 @@ impl<T: Number> Tiles<T> {
 
     fn pack_and_multiply(&self, output: &mut [T], factors: [Matrix<'_, T>; 2], chains: Chains) -> Result<()> {
         let cores = Borrowed::for_effort(output.len().saturating_mul(factors[1].shape()[0]));
+        self.multiply_on(cores, output, factors, chains)
+    }
+
+    /// Writes or adds a packed product that is one leaf deep.
+    pub(super) fn multiply_on(
+        &self,
+        cores: Borrowed,
+        output: &mut [T],
+        factors: [Matrix<'_, T>; 2],
+        chains: Chains,
+    ) -> Result<()> {
         let product = Product::new(output, factors, chains, self.width, cores.threads());
         cores.share(product.pieces(), |pieces| {
             ROOM.with_borrow_mut(|room| {

@@ -10,6 +10,7 @@ mod dot;
 mod lanes;
 mod lines;
 mod packed;
+mod patches;
 mod sums;
 mod tile;
 mod tiles;
@@ -110,6 +111,12 @@ pub fn sum_of_products(
     let mut output = Tensor::scratch(dtype, &[rows, columns])?;
     for_type!(numbers, dtype, |T| {
         let tiles = T::tiles();
+        let terms =
+            factors.iter().zip(joins).map(|([a, b], &joins)| Term { a: a.matrix(0), b: b.matrix(0), joins });
+        if rows * columns >= patches::LEAST_ELEMENTS && first_b.shape()[0] >= patches::LEAST_DEPTH {
+            patches::sum::<T>(output.values_mut(), &Vec::from_iter(terms))?;
+            return Ok(Some(output));
+        }
         let copies: Vec<_> =
             factors.iter().map(|[_, b]| tiles.densified(b.matrix(0))).collect::<Result<_>>()?;
         let terms = factors.iter().zip(&copies).zip(joins).map(|(([a, b], copy), &joins)| Term {

@@ -23,6 +23,8 @@ const TILE_ROWS: usize = 6;
 const PACKED_ROWS_AHEAD: usize = 12;
 /// Threads that share a product take about this many pieces each, so that they end together.
 const PIECES_A_THREAD: usize = 4;
+/// They take fewer if each would have fewer multiply-adds than this.
+const SMALLEST_PIECE: usize = 2 << 20;
 /// The most multiply-adds in a piece. A borrowed core is given back only between two.
 const LARGEST_PIECE: usize = 16 << 20;
 /// The longest summed axis that is packed at once, which is a leaf of its tree.
@@ -86,9 +88,13 @@ impl<'a, T: Number> Product<'a, T> {
         let (panel, bytes) = if lanes * size_of::<T>() == 64 {
             (4 * lanes, BLOCK_BYTES)
         } else {
-            (2 * lanes, BLOCK_BYTES / 2)
+            (2 * lanes, crate::knob!("K_BLOCK", 256) << 10)
         };
-        let pieces = if threads == 1 { 1 } else { PIECES_A_THREAD * threads };
+        let pieces = if threads == 1 {
+            1
+        } else {
+            (output.len() * depth / SMALLEST_PIECE).clamp(threads, PIECES_A_THREAD * threads)
+        };
         let blocks = columns.div_ceil(bytes / size_of::<T>() / depth / panel * panel);
         // Threads that share a block each pack it, so a wide product is divided by columns.
         let blocks = blocks.max(pieces.min(pieces * columns / rows));
