@@ -52,7 +52,10 @@ pub(super) fn exp<T: Real>(x: T) -> T {
     scale(T::ONE + excess, doublings)
 }
 
-/// [`exp`] of a NaN or of a number within 80 of zero, whose result is far from both ends of the type's range.
+/// The `exp` of a number of up to this size is well within the range of float32.
+pub(super) const MODERATE: f64 = 80.0;
+
+/// [`exp`] of a NaN, or of a number that is no larger than [`MODERATE`].
 #[inline(always)]
 pub(super) fn moderate_exp<T: Real>(x: T) -> T {
     let (doublings, excess) = reduce_exp(x);

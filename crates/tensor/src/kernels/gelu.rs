@@ -6,11 +6,11 @@ use bytemuck::{cast, cast_slice, cast_slice_mut};
 
 use super::checks::check_same_type;
 use super::elementwise::{map, zip};
-use super::functions::{self, exp, sigmoid};
+use super::functions::{self, MODERATE, exp, moderate_exp, sigmoid};
 use super::loops::{EachLoop, PairLoop, Run};
 use super::real::Real;
 use crate::isa::vectorized;
-use crate::{DType, Result, Tensor, ensure, prefetch_far};
+use crate::{DType, Result, Tensor, ensure};
 
 named_enum! {
     /// How the normal distribution function is worked out.
@@ -86,27 +86,22 @@ fn in_stages<T: Real, const IS_GRADIENT: bool>(
             u[at] = shrunk(form, x[at]);
             [first[at], second[at]] = exponents(u[at]);
         }
-        // Memory would otherwise be idle in the stages that only compute.
-        let fetch_next = |operand: Option<&[u8]>| {
-            let next = operand
-                .map_or(output.as_ptr(), |it| it.as_ptr().cast::<T>().wrapping_add(start))
-                .wrapping_add(2 * BATCH);
-            (0..BATCH * size_of::<T>() / 64).for_each(|line| prefetch_far(next.wrapping_byte_add(64 * line)));
-        };
-        if crate::knob!("K_GELU", 1) == 1 {
-            fetch_next(operands[0]);
-        }
         for power in &mut first[..if needs[0] { count } else { 0 }] {
-            *power = functions::moderate_exp(*power);
+            *power = moderate_exp(*power);
         }
-        if crate::knob!("K_GELU", 1) == 1 {
-            fetch_next(None);
+        let powers = &mut second[..if needs[1] { count } else { 0 }];
+        let mut is_moderate = true;
+        for &power in &*powers {
+            is_moderate &= power >= T::narrow(-MODERATE);
         }
-        for power in &mut second[..if needs[1] { count } else { 0 }] {
-            *power = exp(*power);
-        }
-        if IS_GRADIENT && crate::knob!("K_GELU", 1) == 1 {
-            fetch_next(operands[1]);
+        if is_moderate {
+            for power in powers {
+                *power = moderate_exp(*power);
+            }
+        } else {
+            for power in powers {
+                *power = exp(*power);
+            }
         }
         for at in 0..count {
             let (value, gradient) = both(form, [x[at], u[at]], grad[at], [first[at], second[at]]);

@@ -60,7 +60,8 @@ pub(super) fn sums_for(
     with_addend!(dtype, T => {
         let sources = &Vec::from_iter(sources.iter().map(Tensor::values::<T>))[..];
         let term = |[source, position]: [u32; 2]| &sources[source as usize][position as usize * width..];
-        sum_mentions(map, ids, leaves, width, term, sums.values_mut::<T>())?
+        let ids = Ids { starts: &map.starts[ids.start..=ids.end], mentions: map.mentions, most: usize::MAX };
+        sum_mentions(ids, leaves, width, term, sums.values_mut::<T>())?
     });
     Ok(sums)
 }
@@ -68,19 +69,27 @@ pub(super) fn sums_for(
 /// Threads that share the sums of a route each take terms with about this many elements at a time.
 const PIECE_ELEMENTS: usize = 256 << 10;
 
+/// Consecutive distinct ids of a [`Map`].
+#[derive(Clone, Copy)]
+pub(super) struct Ids<'a> {
+    pub starts: &'a [u32],
+    pub mentions: &'a [[u32; 2]],
+    /// Those with more mentions than this are left out.
+    pub most: usize,
+}
+
 /// Fills `sums` with a row of `width` elements for each of these distinct `ids`. The row of a mention is the start of its `term`.
 pub(super) fn sum_mentions<'a, T: Addend>(
-    map: &Map,
-    ids: Range<usize>,
+    ids: Ids,
     leaves: &[u32],
     width: usize,
     term: impl Fn([u32; 2]) -> &'a [T] + Copy + Sync,
     mut sums: &mut [T],
 ) -> Result<()> {
-    let mut starts = &map.starts[ids.start..=ids.end];
-    let cores = cores_for_rows((starts[ids.len()] - starts[0]) as usize, width);
+    let mut starts = ids.starts;
+    let cores = cores_for_rows((starts[starts.len() - 1] - starts[0]) as usize, width);
     if cores.is_alone() {
-        sum_some(starts, map.mentions, leaves, width, term, sums);
+        sum_some(ids, leaves, width, term, sums);
         return Ok(());
     }
     // A few ids have most of the mentions, so those are what is divided evenly.
@@ -94,15 +103,14 @@ pub(super) fn sum_mentions<'a, T: Addend>(
     cores.share(pieces, |pieces| {
         for (starts, sums) in pieces {
             cancel::check();
-            sum_some(starts, map.mentions, leaves, width, term, sums);
+            sum_some(Ids { starts, ..ids }, leaves, width, term, sums);
         }
         Ok(())
     })
 }
 
 fn sum_some<'a, T: Addend>(
-    starts: &[u32],
-    mentions: &[[u32; 2]],
+    ids: Ids,
     leaves: &[u32],
     width: usize,
     term: impl Fn([u32; 2]) -> &'a [T] + Copy,
@@ -111,20 +119,19 @@ fn sum_some<'a, T: Addend>(
     vectorized(
         #[inline(always)]
         || match (T::DTYPE, width) {
-            (DType::F32, 16) => sum_rows::<T, 16>(starts, mentions, leaves, 16, term, sums),
-            (DType::F32, 32) => sum_rows::<T, 32>(starts, mentions, leaves, 32, term, sums),
-            (DType::F32, 64) => sum_rows::<T, 64>(starts, mentions, leaves, 64, term, sums),
-            (DType::F32, 128) => sum_rows::<T, 128>(starts, mentions, leaves, 128, term, sums),
-            (DType::I32, 1) => sum_rows::<T, 8>(starts, mentions, leaves, 1, term, sums),
-            _ => sum_rows::<T, 32>(starts, mentions, leaves, width, term, sums),
+            (DType::F32, 16) => sum_rows::<T, 16>(ids, leaves, 16, term, sums),
+            (DType::F32, 32) => sum_rows::<T, 32>(ids, leaves, 32, term, sums),
+            (DType::F32, 64) => sum_rows::<T, 64>(ids, leaves, 64, term, sums),
+            (DType::F32, 128) => sum_rows::<T, 128>(ids, leaves, 128, term, sums),
+            (DType::I32, 1) => sum_rows::<T, 8>(ids, leaves, 1, term, sums),
+            _ => sum_rows::<T, 32>(ids, leaves, width, term, sums),
         },
     );
 }
 
 #[inline(always)]
 fn sum_rows<'a, T: Addend, const COLUMNS: usize>(
-    starts: &[u32],
-    mentions: &[[u32; 2]],
+    Ids { starts, mentions, most }: Ids,
     leaves: &[u32],
     width: usize,
     term: impl Fn([u32; 2]) -> &'a [T] + Copy,
@@ -138,6 +145,9 @@ fn sum_rows<'a, T: Addend, const COLUMNS: usize>(
     let (mut tree, mut covered) = (Tree::<T, COLUMNS>::new(), Counter::default());
     for (sum, own) in sums.chunks_exact_mut(width.max(1)).zip(starts.windows(2)) {
         let own = own[0] as usize..own[1] as usize;
+        if own.len() > most {
+            continue;
+        }
         covered.add(own.len() * width);
         // Integers give the same sum in any order.
         if let ([sum], DType::I32) = (&mut *sum, T::DTYPE) {

@@ -7,11 +7,17 @@ use stepwise_tensor::cancel::Counter;
 use stepwise_tensor::kernels::{self, Number};
 use stepwise_tensor::{DType, Result, Shape, Tensor, vectorized};
 
-use super::{Source, segments};
-use crate::exchange::combine::{sum_mentions, sums_for};
+use super::busy::Groups;
+use super::{Source, ids_in, segments, spans};
+use crate::exchange::combine::{Ids, sum_mentions, sums_for};
 use crate::exchange::cut;
 use crate::exchange::map::Map;
 use crate::exchange::tree::Tree;
+
+/// Busy ids are summed apart only if each bag's gradient is added this many times on average.
+const LEAST_USES: usize = 3;
+/// How many ids are marked with their bag at a time.
+const FILLED_AT_ONCE: usize = 16;
 
 /// About how many bytes [`combine_bags`] passes over.
 pub(crate) fn bytes_to_combine(sums: &BagSums, map: &Tensor) -> f64 {
@@ -72,9 +78,21 @@ fn spread_and_sum<'a>(
     let mut sums = Tensor::scratch(DType::F32, &Shape::from_iter([ids.len()].iter().chain(row).copied()))?;
     let weights = sources.map(|(source, _)| source.weights.map(Tensor::values::<f32>));
     let Some(weights) = weights.collect::<Option<Vec<_>>>() else {
+        let elements: usize = finders.iter().map(|(_, values)| values.len()).sum();
+        let starts = &map.starts[ids.start..=ids.end];
+        let rows_recur = (starts[ids.len()] - starts[0]) as usize * width >= LEAST_USES * elements
+            && stepwise_tensor::knob!("K_BUSY", 1) == 1;
+        let groups = Groups::new(leaves, if rows_recur { elements * size_of::<f32>() } else { 0 });
+        groups.sum_busy_ids(
+            starts,
+            map.mentions,
+            width,
+            #[inline(always)]
+            |mention| term(finders, width, mention),
+            sums.values_mut(),
+        )?;
         sum_mentions(
-            map,
-            ids,
+            Ids { starts, mentions: map.mentions, most: groups.most_for_quiet_ids() },
             leaves,
             width,
             #[inline(always)]
@@ -117,7 +135,7 @@ fn spread_and_sum<'a>(
 /// The gradient of the bag that a mention is in, and all that follows it.
 #[inline(always)]
 fn term<'a>(
-    sources: &[(BagFinder<&[i64]>, &'a [f32])],
+    sources: &[(BagFinder<&[i32]>, &'a [f32])],
     width: usize,
     [source, position]: [u32; 2],
 ) -> &'a [f32] {
@@ -138,10 +156,17 @@ enum BagFinder<T> {
 
 impl BagFinder<Tensor> {
     fn new(source: Source, ids: &[usize]) -> Result<Self> {
-        source.runs.map_or(Ok(Self::Even(ids[ids.len() - 1] as u32)), |runs| segments(runs).map(Self::Listed))
+        let Some(runs) = source.runs else { return Ok(Self::Even(ids[ids.len() - 1] as u32)) };
+        let mut bags = Tensor::scratch(DType::I32, &[ids_in(runs) + FILLED_AT_ONCE])?;
+        let each = bags.values_mut::<i32>();
+        for (bag, span) in spans(runs) {
+            // A run's length is a toss-up, so it is filled in whole blocks. The next run overwrites the excess.
+            span.step_by(FILLED_AT_ONCE).for_each(|at| each[at..][..FILLED_AT_ONCE].fill(bag as i32));
+        }
+        Ok(Self::Listed(bags))
     }
 
-    fn borrowed(&self) -> BagFinder<&[i64]> {
+    fn borrowed(&self) -> BagFinder<&[i32]> {
         match self {
             Self::Listed(segments) => BagFinder::Listed(segments.values()),
             Self::Even(length) => BagFinder::Even(*length),

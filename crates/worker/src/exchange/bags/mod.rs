@@ -3,6 +3,7 @@
 //! Neither makes a row for each id, and both add in the order of the operations that they stand for. Inputs of any but the usual
 //! types and shapes are handed to those operations, which also say what is wrong with them.
 
+mod busy;
 mod combine;
 mod join;
 mod pool;
