@@ -4,12 +4,15 @@ use std::ops::Range;
 
 use stepwise_graph::ops::{Cell, Column, Dataset, Outputs, Padding};
 use stepwise_tensor::account::Reservation;
-use stepwise_tensor::{DType, Tensor};
+use stepwise_tensor::{DType, Tensor, prefetch_far};
 
 use crate::column::Values;
 use crate::file::ParquetFile;
 use crate::order::{Order, WindowId};
 use crate::{Result, Roots};
+
+/// How many of a batch's cells are fetched before any of them is copied.
+const CELLS_AT_ONCE: usize = 64;
 
 pub(crate) struct Window {
     columns: Vec<Values>,
@@ -54,24 +57,41 @@ pub(crate) fn gather(
                 rows.map(|&row| window.columns[index].row(column, row as usize))
             })
         };
-        let lengths = || cells().map(|cell| cell.len() / column.dtype.size());
+        let mut counts =
+            (column.cell == Cell::Bag).then(|| Tensor::scratch(DType::I64, &[count])).transpose()?;
+        let lengths = counts.as_mut().map_or(&mut [][..], Tensor::values_mut::<i64>);
+        let shift = column.dtype.size().ilog2();
+        lengths.iter_mut().zip(cells()).for_each(|(length, cell)| *length = (cell.len() >> shift) as i64);
         let mut values = match column.cell {
             Cell::Scalar => Tensor::scratch(column.dtype, &[count])?,
             Cell::Vector(length) | Cell::Padded(Padding { length, .. }) => {
                 Tensor::scratch(column.dtype, &[count, length as usize])?
             }
-            Cell::Bag => Tensor::scratch(column.dtype, &[lengths().sum()])?,
+            Cell::Bag => Tensor::scratch(column.dtype, &[lengths.iter().sum::<i64>() as usize])?,
         };
-        let mut room = values.bytes_mut();
-        for cell in cells() {
-            room.split_off_mut(..cell.len()).expect("it was sized for them").copy_from_slice(cell);
-        }
+        copy_cells(values.bytes_mut(), cells());
         outputs.push(values);
-        if column.cell == Cell::Bag {
-            let mut counts = Tensor::scratch(DType::I64, &[count])?;
-            counts.values_mut::<i64>().iter_mut().zip(lengths()).for_each(|(to, length)| *to = length as i64);
-            outputs.push(counts);
-        }
+        outputs.extend(counts);
     }
     Ok(outputs)
+}
+
+/// Puts cells end to end. They are shuffled, so each is a miss in the cache, and only a loop that does nothing else has many under way.
+fn copy_cells<'a>(mut room: &mut [u8], cells: impl Iterator<Item = &'a [u8]>) {
+    let mut copy = |cells: &[&[u8]]| {
+        for cell in cells {
+            room.split_off_mut(..cell.len()).expect("it was sized for them").copy_from_slice(cell);
+        }
+    };
+    let (mut fetched, mut count) = ([&[][..]; CELLS_AT_ONCE], 0);
+    cells.for_each(|cell| {
+        prefetch_far(cell.as_ptr());
+        prefetch_far(cell.as_ptr_range().end.wrapping_sub(1));
+        fetched[count] = cell;
+        count = (count + 1) % CELLS_AT_ONCE;
+        if count == 0 {
+            copy(&fetched);
+        }
+    });
+    copy(&fetched[..count]);
 }

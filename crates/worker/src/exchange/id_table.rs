@@ -25,17 +25,11 @@ pub(super) struct IdTable<'a> {
 }
 
 impl<'a> IdTable<'a> {
-    /// Refuses more ids than can be numbered.
-    pub fn check(total: usize) -> Result<()> {
+    /// The memory for a table to which `total` ids will be added, distinct or not.
+    pub fn memory(total: usize) -> Result<Tensor> {
         if total > i32::MAX as usize {
             return Err(mismatch(format!("{total} ids are too many for one step")));
         }
-        Ok(())
-    }
-
-    /// The memory for a table to which `total` ids will be added, distinct or not.
-    pub fn memory(total: usize) -> Result<Tensor> {
-        Self::check(total)?;
         Tensor::scratch(DType::I64, &[total + 1 + (Self::entries(total) + total + 2) / 2])
     }
 
@@ -70,17 +64,6 @@ impl<'a> IdTable<'a> {
     #[inline(always)]
     pub fn add(&mut self, id: i64) -> usize {
         let (at, number) = self.entry(id);
-        self.settle(id, at, number)
-    }
-
-    /// The same with no hashing, if every id is from zero to below the table's total, and is added in this way.
-    #[inline(always)]
-    pub fn add_small(&mut self, id: usize) -> usize {
-        self.settle(id as i64, id, self.entries[id])
-    }
-
-    #[inline(always)]
-    fn settle(&mut self, id: i64, at: usize, number: u32) -> usize {
         self.ids[self.count as usize + 1] = id;
         self.count += u32::from(number == 0);
         self.entries[at] = select_unpredictable(number == 0, self.count, number);

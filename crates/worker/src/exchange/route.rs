@@ -6,7 +6,7 @@
 use smallvec::{SmallVec, smallvec};
 use stepwise_program::{OwnerRouting, Routing};
 use stepwise_tensor::cancel::stretches;
-use stepwise_tensor::{DType, NO_ROW, Result, Tensor, TensorError, prefetch, prefetch_output};
+use stepwise_tensor::{DType, NO_ROW, Result, Tensor, prefetch, prefetch_output};
 
 use super::id_table::IdTable;
 use super::map::{Blanks, Map};
@@ -14,32 +14,25 @@ use super::{cut, mismatch, target_of};
 
 /// Gives the map, and then each target's distinct ids.
 pub(crate) fn route(routing: &Routing, sources: &[Tensor]) -> Result<Vec<Tensor>> {
-    let rows = (!routing.by_key && !routing.takes_slots).then_some(routing.sharding.rows);
-    route_by(sources, routing.targets, rows, |id| target_of(routing, id))
+    route_by(sources, routing.targets, |id| target_of(routing, id))
 }
 
 /// As [`route`], toward owners.
 pub(crate) fn route_to_owners(routing: OwnerRouting, sources: &[Tensor]) -> Result<Vec<Tensor>> {
     let target_of = |id| if id == NO_ROW { routing.targets } else { routing.target_of(id) };
-    route_by(sources, routing.targets, None, |id| Ok(target_of(id) as usize))
+    route_by(sources, routing.targets, |id| Ok(target_of(id) as usize))
 }
 
-/// `rows` is given if every valid id is one of so many.
 fn route_by(
     sources: &[Tensor],
     targets: u32,
-    rows: Option<usize>,
     target_of: impl Fn(i64) -> Result<usize>,
 ) -> Result<Vec<Tensor>> {
     sources.iter().for_each(|source| prefetch(source.bytes()));
     let total = sources.iter().map(Tensor::len).sum();
-    IdTable::check(total)?;
-    // With fewer rows than mentions, each row can have an entry of its own.
-    let rows = rows.filter(|&rows| rows < total);
-    let room = rows.map_or(total, |rows| rows + 1);
-    let mut memory = IdTable::memory(room)?;
+    let mut memory = IdTable::memory(total)?;
     let mut map = Map::allocate(sources.iter().map(Tensor::shape), targets)?;
-    let (mut table, times) = IdTable::new(&mut memory, room);
+    let (mut table, times) = IdTable::new(&mut memory, total);
     let (Blanks { picks, mentions, starts, .. }, mut next) = (Blanks::of(&mut map), 0);
     for source in sources {
         source.for_each_id(
@@ -50,13 +43,7 @@ fn route_by(
                     prefetch_output(&mentions[next..][..16]);
                     prefetch_output(&starts[next..][..16]);
                 }
-                let number = match rows {
-                    None => table.add(id),
-                    Some(size) if id as u64 >= size as u64 => {
-                        return Err(TensorError::OutOfRange { index: id, size });
-                    }
-                    Some(_) => table.add_small(id as usize),
-                };
+                let number = table.add(id);
                 times[number] += 1;
                 picks[next][0] = number as u32 - 1;
                 next += 1;
