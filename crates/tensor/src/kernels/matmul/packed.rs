@@ -4,7 +4,6 @@
 //! A tile runs the whole length of a leaf, so the output is written once, and from left to right.
 #![allow(unsafe_code)]
 
-use std::hint::select_unpredictable;
 use std::marker::PhantomData;
 
 use super::lanes::Lanes;
@@ -22,10 +21,6 @@ const STRIP_ROWS: usize = 48;
 const TILE_ROWS: usize = 6;
 /// How many rows ahead of its copying a matrix is fetched.
 const PACKED_ROWS_AHEAD: usize = 12;
-/// A tile stops to prefetch after this many steps.
-const STEPS_BETWEEN_PREFETCHES: usize = 128;
-/// It then prefetches at most this many lines of each factor.
-const MOST_LINES_AT_ONCE: usize = 24;
 /// Threads that share a product take about this many pieces each, so that they end together.
 const PIECES_A_THREAD: usize = 4;
 /// They take fewer if each would have fewer multiply-adds than this.
@@ -60,47 +55,6 @@ struct Block<T> {
     chains: Chains,
     /// What its tiles prefetch of the left factor.
     ahead: Ahead,
-}
-
-/// The lines of a matrix that have yet to be prefetched, a few at a time. They need not be valid.
-#[derive(Clone, Copy, Default)]
-struct Coming {
-    row: usize,
-    row_stride: usize,
-    row_bytes: usize,
-    done_bytes: usize,
-    lines_left: usize,
-    lines_at_once: usize,
-}
-
-impl Coming {
-    /// So many rows and columns of `x` from this corner, in so many `turns`.
-    #[inline(always)]
-    fn of<T: Number>(x: Matrix<'_, T>, [top, left]: [usize; 2], shape: [usize; 2], turns: usize) -> Self {
-        let ((first, strides), outer) = (x.at(top, left), usize::from(!x.has_dense_rows()));
-        let (row_stride, row_bytes) = (strides[outer] * size_of::<T>(), shape[1 - outer] * size_of::<T>());
-        let lines_left = shape[outer] * row_bytes.div_ceil(64);
-        Self {
-            row: first.addr(),
-            row_stride,
-            row_bytes,
-            done_bytes: 0,
-            lines_left,
-            lines_at_once: lines_left.div_ceil(turns).min(MOST_LINES_AT_ONCE),
-        }
-    }
-
-    #[inline(always)]
-    fn fetch_some(&mut self) {
-        let count = self.lines_at_once.min(self.lines_left);
-        self.lines_left -= count;
-        for _ in 0..count {
-            prefetch_far(std::ptr::without_provenance::<u8>(self.row.wrapping_add(self.done_bytes)));
-            let goes_on = self.done_bytes + 64 < self.row_bytes;
-            self.done_bytes = select_unpredictable(goes_on, self.done_bytes + 64, 0);
-            self.row = self.row.wrapping_add(select_unpredictable(goes_on, 0, self.row_stride));
-        }
-    }
 }
 
 /// One product, which is made a piece at a time: some rows of one block of columns.
@@ -184,23 +138,11 @@ pub(super) unsafe fn product<V: Lanes>(
     let panel = if V::PLENTIFUL { 4 * V::WIDTH } else { 2 * V::WIDTH };
     assert_eq!(panel, product.panel);
     let ((panels, strip), mut packed) = (room.split_at_mut(width * depth), None);
-    let (coming, whole_b) = (&mut [Coming::default(); 2], b);
-    let stops = width / panel * (depth / chains.length) * chains.length.div_ceil(STEPS_BETWEEN_PREFETCHES);
-    let pre = crate::knob!("K_PRE", 3);
     for [top, left] in pieces {
         let b = b.some_columns(left..columns.min(left + width));
         if packed.replace(left) != Some(left) {
             // SAFETY: the caller vouches for the instruction set.
             unsafe { pack::<V>(panels, b, panel) };
-            let (corner, count) = if left + width < columns {
-                ([0, left + width], columns - left - width)
-            } else {
-                ([depth, 0], if whole_b.has_rows_below() { columns } else { 0 })
-            };
-            if pre & 1 != 0 {
-                coming[1] =
-                    Coming::of(whole_b, corner, [depth, count.min(width)], stops * rows.div_ceil(TILE_ROWS));
-            }
         }
         for top in (top..rows.min(top + height)).step_by(STRIP_ROWS) {
             crate::cancel::check();
@@ -216,9 +158,6 @@ pub(super) unsafe fn product<V: Lanes>(
                 let mut row = 0;
                 while row < a.shape()[0] {
                     let turns = b.shape()[1].div_ceil(panel) * depth / STEPS_A_TURN;
-                    if pre & 2 != 0 && a_strides[1] == 1 && a_strides[0] != depth {
-                        coming[0] = Coming::of(a, [row + TILE_ROWS, 0], [TILE_ROWS, depth], stops);
-                    }
                     let block = Block {
                         ahead: ahead_of(a, row, turns),
                         a: first.add(row / TILE_ROWS * tile_stride + row % TILE_ROWS * a_strides[0]),
@@ -231,10 +170,10 @@ pub(super) unsafe fn product<V: Lanes>(
                         chains,
                     };
                     row += match a.shape()[0] - row {
-                        TILE_ROWS.. => across::<V, TILE_ROWS>(block, panel, coming),
-                        4.. => across::<V, 4>(block, panel, coming),
-                        2.. => across::<V, 2>(block, panel, coming),
-                        _ => across::<V, 1>(block, panel, coming),
+                        TILE_ROWS.. => across::<V, TILE_ROWS>(block, panel),
+                        4.. => across::<V, 4>(block, panel),
+                        2.. => across::<V, 2>(block, panel),
+                        _ => across::<V, 1>(block, panel),
                     };
                 }
             }
@@ -339,11 +278,7 @@ fn pack_strip<T: Number>(strip: &mut [T], x: Matrix<'_, T>) -> usize {
 ///
 /// As for [`tile`], for all the block's panels.
 #[inline(always)]
-unsafe fn across<V: Lanes, const ROWS: usize>(
-    block: Block<V::Element>,
-    panel: usize,
-    coming: &mut [Coming; 2],
-) -> usize {
+unsafe fn across<V: Lanes, const ROWS: usize>(block: Block<V::Element>, panel: usize) -> usize {
     let ahead = &mut { block.ahead };
     for left in (0..block.columns).step_by(panel) {
         // SAFETY: the panel is within the block.
@@ -351,10 +286,10 @@ unsafe fn across<V: Lanes, const ROWS: usize>(
             let (b, output) = (block.b.add(left * block.depth), block.output.add(left));
             let one = Block { b, output, columns: panel.min(block.columns - left), ..block };
             match one.columns.div_ceil(V::WIDTH) {
-                4 if V::PLENTIFUL => tile::<V, ROWS, 4>(one, panel, ahead, coming),
-                3 if V::PLENTIFUL => tile::<V, ROWS, 3>(one, panel, ahead, coming),
-                2 => tile::<V, ROWS, 2>(one, panel, ahead, coming),
-                _ => tile::<V, ROWS, 1>(one, panel, ahead, coming),
+                4 if V::PLENTIFUL => tile::<V, ROWS, 4>(one, panel, ahead),
+                3 if V::PLENTIFUL => tile::<V, ROWS, 3>(one, panel, ahead),
+                2 => tile::<V, ROWS, 2>(one, panel, ahead),
+                _ => tile::<V, ROWS, 1>(one, panel, ahead),
             }
         }
         // The first panel has prefetched all of its share of a transposed factor.
@@ -374,7 +309,6 @@ unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
     Block { a, a_strides, b, output, output_stride, depth, columns, chains, .. }: Block<V::Element>,
     panel: usize,
     ahead: &mut Ahead,
-    coming: &mut [Coming; 2],
 ) {
     let place =
         Place { first: output, stride: output_stride, last_lanes: columns - (VECTORS - 1) * V::WIDTH };
@@ -383,22 +317,11 @@ unsafe fn tile<V: Lanes, const ROWS: usize, const VECTORS: usize>(
     while first < depth {
         // SAFETY: as the caller promises. A panel has whole vectors.
         unsafe {
-            let (mut tile, mut step, end) = (Tile::<V, ROWS, VECTORS>::zero(), first, first + chains.length);
-            while step < end {
-                let mut depth = end - step;
-                if coming[0].lines_left | coming[1].lines_left != 0 {
-                    coming[0].fetch_some();
-                    coming[1].fetch_some();
-                    depth = depth.min(STEPS_BETWEEN_PREFETCHES);
-                }
-                let (a, b) = (a.add(step * a_strides[1]), b.add(step * panel));
-                tile.multiply_add(
-                    Factors { a, a_strides, b, b_stride: panel, depth, last_lanes: V::WIDTH },
-                    ahead,
-                    1,
-                );
-                step += depth;
-            }
+            let (mut tile, a, b) =
+                (Tile::<V, ROWS, VECTORS>::zero(), a.add(first * a_strides[1]), b.add(first * panel));
+            let factors =
+                Factors { a, a_strides, b, b_stride: panel, depth: chains.length, last_lanes: V::WIDTH };
+            tile.multiply_add(factors, ahead, 1);
             if first > 0 || chains.adds_first {
                 tile.add_stored(place);
             }

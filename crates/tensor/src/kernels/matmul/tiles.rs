@@ -73,11 +73,6 @@ impl<'a, T: Number> Matrix<'a, T> {
         (self.rows == 1 && self.has_dense_rows()).then(|| &self.values[..self.columns])
     }
 
-    /// Whether its rows are dense, and are some of a taller matrix's that goes on below them.
-    pub fn has_rows_below(self) -> bool {
-        self.has_dense_rows() && self.rows * self.row_stride < self.values.len()
-    }
-
     pub fn has_dense_rows(self) -> bool {
         self.column_stride == 1 || self.columns == 1
     }
