@@ -18,7 +18,6 @@ LEFT = {
     ],
     "node": ["lending threads"],
     "planner": ["costs earlier explain fan flow partition place precedent predict traffic"],
-    "tensor": ["account buffer prefault spill", "form tensor", "idle_cores kernels rows"],
 }
 """The circles that each crate still has. They may shrink or go, and nothing may join them."""
 

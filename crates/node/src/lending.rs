@@ -231,8 +231,7 @@ mod tests {
 
     #[test]
     fn only_idle_cores_are_shared_out() {
-        let shares = [(32, 32), (40, 40), (31, 31), (32, 20), (20, 16), (8, 8), (30, 8)];
-        assert_eq!(shares.map(|(threads, tasks)| fair_share(32, threads, tasks)), [0, 0, 1, 0, 1, 3, 2]);
+        assert_eq!([32, 40, 31, 20, 16, 8, 1].map(|tasks| fair_share(32, tasks)), [0, 0, 1, 1, 1, 3, 31]);
     }
 
     #[test]
@@ -247,19 +246,65 @@ mod tests {
         let x = Tensor::from_slice(&[300, 300], &values).unwrap();
         let product = || kernels::matmul(&x, false, &x, false).unwrap();
         let (alone, helpers) = (product(), Helpers::new(BusyCores::new(Segment::create(2).unwrap(), 0), 0));
+        let threads_at_work = |helpers: &Helpers| {
+            let mut threads = 0;
+            helpers.busy.for_each(|_, _| threads += 1);
+            threads
+        };
         idle_cores::lend(
             2 << 20,
             Box::new(move |_| {
-                let (allowed, own) = (sched_getaffinity(None).unwrap(), helpers.clone());
-                let core = eventually(|| helpers.reserve(sched_getcpu(), allowed));
-                assert_eq!(helpers.threads_at_work(), 1);
+                let own = helpers.clone();
                 vec![Box::new(move |job| {
-                    core(job);
-                    eventually(|| (own.threads_at_work() == 0).then_some(()));
+                    let (helper, (sender, jobs), core) =
+                        (eventually(|| own.free_helper()), channel(), sched_getcpu());
+                    let (seat, allowed) =
+                        (own.busy.take_seat(core).unwrap(), sched_getaffinity(None).unwrap());
+                    assert!(sender.send(job).is_ok() && threads_at_work(&own) == 1);
+                    let errands = helper.errands.clone();
+                    assert!(
+                        errands
+                            .send(Errand { jobs, helper, core, seat, allowed, sent_at: Instant::now() })
+                            .is_ok()
+                    );
+                    eventually(|| (threads_at_work(&own) == 0).then_some(()));
                 })]
             }),
         );
         assert!((0..10).all(|_| product() == alone));
+    }
+
+    #[test]
+    fn a_helper_that_gets_no_job_leaves_and_can_be_sent_again() {
+        let helpers = Helpers::new(BusyCores::new(Segment::create(2).unwrap(), 0), 0);
+        for _ in 0..3 * MOST_BORROWED {
+            eventually(|| helpers.send_helper(sched_getcpu(), sched_getaffinity(None).unwrap()));
+            eventually(|| helpers.staying(1).is_empty().then_some(()));
+        }
+    }
+
+    #[test]
+    fn a_helper_may_not_stay_on_a_core_that_another_thread_has_come_to() {
+        let helpers = Helpers::new(BusyCores::new(Segment::create(2).unwrap(), 0), 0);
+        let _own = helpers.busy.take_seat(3);
+        assert!(helpers.may_stay_on(3));
+        let _other = helpers.busy.take_seat(3);
+        assert!(!helpers.may_stay_on(3));
+    }
+
+    #[test]
+    fn no_core_is_woken_for_short_bursts_or_while_all_are_busy() {
+        let segment = Segment::create(2 + *CORES).unwrap();
+        let helpers = Helpers::new(BusyCores::new(segment.clone(), 0), 0);
+        for _ in 0..10 {
+            helpers.note_wake();
+            helpers.find(SHARE_FOR_WAKING / LEAST_SHARE);
+        }
+        // Each task has several threads, so its fair share is not what refuses.
+        let tasks = Vec::from_iter((1..=*CORES).map(|task| BusyCores::new(segment.clone(), task as u16)));
+        let _seats = Vec::from_iter((0..*CORES).map(|thread| tasks[thread / 4].take_seat(0)));
+        helpers.find(1 << 20);
+        assert_eq!(helpers.state().started, 0);
     }
 
     fn eventually<T>(outcome: impl Fn() -> Option<T>) -> T {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use stepwise_tensor::cancel::CancelToken;
 use stepwise_tensor::idle_cores::{self, Job};
 use stepwise_tensor::kernels::random::Stream;
-use stepwise_tensor::kernels::{self, Attention, Isa};
+use stepwise_tensor::kernels::{self, Attention, BinaryOp, Isa, NormRules, UnaryOp};
 use stepwise_tensor::{DType, Tensor};
 
 fn random(dtype: DType, shape: &[usize]) -> Tensor {
@@ -80,6 +80,54 @@ fn attention_keeps_its_bits() {
     let attention = Attention::new([&value, &key, &query], &factor, Some(&mask), true).unwrap();
     assert_same_on_more_cores(|| vec![attention.forward().unwrap()]);
     assert_same_on_more_cores(|| attention.backward(&grad).unwrap().into());
+}
+
+#[test]
+fn elementwise_kernels_keep_their_bits() {
+    let x = random(DType::F32, &[1, 701, 9, 131]);
+    let copy = || kernels::unary(UnaryOp::Neg, &mut x.clone()).unwrap();
+    assert_same_on_more_cores(|| vec![kernels::cast(&x, DType::I64).unwrap()]);
+    assert_same_on_more_cores(|| vec![kernels::unary(UnaryOp::Exp, &mut copy()).unwrap()]);
+    for shape in [&[][..], &[131], &[9, 1], &[701, 1, 131], &[1, 701, 9, 131], &[2, 1, 1, 1]] {
+        let y = random(DType::F32, shape);
+        assert_same_on_more_cores(|| {
+            let pairs = || [[x.clone(), y.clone()], [copy(), y.clone()], [y.clone(), copy()]];
+            let all = |op| pairs().map(|[mut a, mut b]| kernels::binary(op, &mut a, &mut b).unwrap());
+            [all(BinaryOp::Sub), all(BinaryOp::Lt)].concat()
+        });
+    }
+}
+
+#[test]
+fn a_concatenation_keeps_its_bits() {
+    let parts = [700, 0, 3, 64, 500, 16].map(|columns| random(DType::F32, &[509, columns]));
+    assert_same_on_more_cores(|| vec![kernels::concat(&parts, 1).unwrap()]);
+}
+
+#[test]
+fn layer_norm_keeps_its_bits() {
+    let rules = NormRules { overflows_to_nan: false, squares_by_product: false };
+    for [rows, width] in [[9001, 70], [403, 1500]] {
+        let [x, mean, scale] = [&[rows, width][..], &[rows, 1], &[width]].map(|it| random(DType::F32, it));
+        let (grad, epsilon) = (kernels::unary(UnaryOp::Exp, &mut x.clone()).unwrap(), Tensor::scalar(0.1f32));
+        let inputs = [&x, &mean, &scale, &scale, &epsilon];
+        assert_same_on_more_cores(|| vec![kernels::layer_norm(inputs, rules).unwrap()]);
+        assert_same_on_more_cores(|| kernels::layer_norm_gradient(inputs, &grad, rules).unwrap().into());
+    }
+}
+
+#[test]
+fn a_long_product_takes_a_core_that_falls_idle_after_it_has_begun() {
+    let x = random(DType::F32, &[600, 600]);
+    let product = || kernels::matmul(&x, false, &x, false).unwrap();
+    let (alone, has_asked, (sender, jobs)) = (product(), Cell::new(false), std::sync::mpsc::channel());
+    let core = move |job| {
+        for_two_pieces(job);
+        sender.send(()).unwrap();
+    };
+    let lender = move |_| Vec::from_iter(has_asked.replace(true).then(|| Box::new(core.clone()) as _));
+    idle_cores::lend(1 << 20, Box::new(lender));
+    assert!(product() == alone && jobs.try_iter().count() > 0);
 }
 
 fn square() -> impl Fn() -> Vec<Tensor> {

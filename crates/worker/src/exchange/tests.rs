@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use stepwise_graph::Sharding;
 use stepwise_graph::ops::Reduce;
-use stepwise_program::{Bags, OwnerRouting, Pooling};
-use stepwise_tensor::kernels::ReduceOp;
+use stepwise_program::{BagSums, Bags, OwnerRouting, Pooling};
 use stepwise_tensor::kernels::random::Stream;
+use stepwise_tensor::kernels::{ReduceOp, broadcast_to};
 use stepwise_tensor::{DType, NO_ROW};
 
 use super::*;
@@ -102,4 +102,45 @@ fn bags_and_sums_keep_their_bits_on_borrowed_cores() {
     );
     assert!(both() == alone);
     assert_eq!(helpers.try_iter().map(|helper| helper.join().unwrap()).count(), 2);
+}
+
+#[test]
+fn busy_ids_have_the_sums_of_a_row_for_each_id() {
+    let routing = Routing {
+        sharding: Sharding::even(3000, 2),
+        target_of_shard: vec![0, 1],
+        targets: 2,
+        by_key: false,
+        takes_slots: false,
+    };
+    let leaves = vec![0, 1, 2, 4, 8, 9, 11, 12, 13];
+    for (bags, width) in [(1500, 16), (1300, 32), (400, 75), (600, 128)] {
+        // Most of a source's busy ids are in few of the others.
+        let id =
+            |source: i64, at: i64| 2900 / (1 + at * at % 2887) + if at % 2 == 0 { 9 * source } else { 0 };
+        let ids = (0..9).map(|source| {
+            Vec::from_iter(
+                (0..12 * bags as i64)
+                    .map(|at| if at % 12 == 5 { at * source % 2999 } else { id(source, at) }),
+            )
+        });
+        let ids = Vec::from_iter(ids.map(|ids| Tensor::from_slice(&[bags, 12], &ids).unwrap()));
+        let gradients = Vec::from_iter((0..9).map(|seed| {
+            let mut x = Tensor::scratch(DType::F32, &[bags, 1, width]).unwrap();
+            Stream::new(seed).fill_uniform(&mut x, 0, -1.0, 1.0).unwrap();
+            x.values_mut::<f32>().iter_mut().step_by(width).for_each(|first| *first = -0.0);
+            x.values_mut::<f32>()[1] = -f32::NAN;
+            x
+        }));
+        let rows = Vec::from_iter(gradients.iter().map(|it| broadcast_to(it, &[bags, 12, width]).unwrap()));
+        let (map, kind) = (
+            &route(&routing, &ids).unwrap()[0],
+            Bags { is_ragged: false, is_weighted: false, undoes_broadcast: false },
+        );
+        let expected = combine(&leaves, &[width], map, &rows).unwrap();
+        for first in [0, 1] {
+            let sums = BagSums { leaves: leaves.clone(), row: [width].into(), targets: first..2, bags: kind };
+            assert!(combine_bags(&sums, map, &gradients).unwrap() == expected[first as usize..]);
+        }
+    }
 }
