@@ -12,7 +12,6 @@ use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_getcpu, sched
 use rustix::time::{ClockId, clock_gettime};
 use stepwise_fabric::local::{BusyCores, Seat};
 use stepwise_tensor::idle_cores::{self, Core, Job};
-use stepwise_tensor::knob;
 
 /// A thread that is already waiting on its core is given a part in a kernel for about this many multiply-adds.
 const LEAST_SHARE: usize = 1 << 20;
@@ -74,7 +73,7 @@ impl Helpers {
         let helpers = Arc::new(Self { busy, position, state: Mutex::default() });
         let own = helpers.clone();
         idle_cores::lend(
-            LEAST_SHARE * knob!("K_SHARE", 1),
+            LEAST_SHARE,
             Box::new(move |wanted| {
                 own.busy.note_main_thread(sched_getcpu());
                 own.find(wanted)
@@ -94,14 +93,14 @@ impl Helpers {
     pub(super) fn beside_main_thread(self: &Arc<Self>, work: impl FnOnce()) {
         let (own, seat) = (self.clone(), self.busy.take_seat(sched_getcpu()));
         idle_cores::lend(
-            LEAST_SHARE * knob!("K_SHARE", 1),
+            LEAST_SHARE,
             Box::new(move |wanted| {
                 seat.iter().for_each(|seat| seat.note(sched_getcpu()));
                 own.find(wanted)
             }),
         );
         work();
-        idle_cores::lend(LEAST_SHARE * knob!("K_SHARE", 1), Box::new(|_| Vec::new()));
+        idle_cores::lend(LEAST_SHARE, Box::new(|_| Vec::new()));
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -118,13 +117,8 @@ impl Helpers {
         let (wanted, earned, staying) = {
             let mut state = self.state();
             state.shares = state.shares.saturating_add(wanted + 1);
-            let earned = (state.shares / (knob!("K_WAKE", SHARE_FOR_WAKING >> 20) / knob!("K_SHARE", 1)))
-                .saturating_sub(1);
-            (
-                wanted.min(fair_share(*CORES, tasks)).min(knob!("K_MOST", MOST_BORROWED)),
-                earned,
-                state.staying.len(),
-            )
+            let earned = (state.shares / (SHARE_FOR_WAKING / LEAST_SHARE)).saturating_sub(1);
+            (wanted.min(fair_share(*CORES, tasks)).min(MOST_BORROWED), earned, state.staying.len())
         };
         let more = wanted.min(earned).saturating_sub(staying).min(CORES.saturating_sub(threads));
         if let Some(allowed) = (more > 0).then(|| sched_getaffinity(None).ok()).flatten() {
@@ -174,9 +168,7 @@ impl Helpers {
                     job.run(may_stay);
                     worked_at = Instant::now();
                 }
-                Err(_) if worked_at.elapsed() < LONGEST_STAY * knob!("K_STAY", 10) as u32 / 10 => {
-                    std::thread::yield_now()
-                }
+                Err(_) if worked_at.elapsed() < LONGEST_STAY => std::thread::yield_now(),
                 Err(_) => return,
             }
         }

@@ -165,7 +165,10 @@ impl TaskProcess {
         };
         let (index, tasks) = setup.position;
         let wake_core = WakeCore::of(index, tasks);
-        // Both are only for a machine that seems to have its host's cores to itself.
+        // These are only for a machine that seems to have its host's cores to itself.
+        if wake_core.is_some() {
+            pool.enlarge_at_once();
+        }
         let busy_cores = wake_core.as_ref().map(|_| BusyCores::new(pool.segment().clone(), index as u16));
         let helpers = busy_cores.map(|busy| Helpers::new(busy, index));
         let spawner = super::threads::spawner(helpers.clone(), worked, move || ringer.wake_by_ref());

@@ -22,7 +22,7 @@ const SHARES_BETWEEN_ASKS: usize = 16;
 /// Threads that share a pass over a tensor take about this much of it at a time.
 const PIECE_BYTES: usize = 64 << 10;
 /// What reading or writing one byte of a large tensor costs, in multiply-adds.
-pub const BYTE_COST: usize = 2;
+const BYTE_COST: usize = 2;
 
 /// Finds at most so many idle cores.
 pub type Lender = Box<dyn Fn(usize) -> Vec<Core>>;
@@ -207,20 +207,6 @@ impl<P> Runs<P> {
         }
         self.0[run].pop_front()
     }
-}
-
-/// TEMPORARY
-pub fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
-/// TEMPORARY
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static IT: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| $crate::idle_cores::knob($name, $default));
-        *IT
-    }};
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

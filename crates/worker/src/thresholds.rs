@@ -34,7 +34,7 @@ pub struct Thresholds {
 impl Default for Thresholds {
     fn default() -> Self {
         Self {
-            long_instruction_ns: stepwise_tensor::knob!("K_LONG", 1) as f64 * LONG_INSTRUCTION_NS,
+            long_instruction_ns: LONG_INSTRUCTION_NS,
             slice_ns: SLICE_NS,
             copied_bytes: COPIED_BYTES,
             old_rows_budget: OLD_ROWS_BUDGET,

@@ -24,7 +24,7 @@ const LARGE_BYTES: usize = 256 << 10;
 const CLASSES: usize = 4 * (LARGE_BYTES / LEAST_SHARED_BYTES).ilog2() as usize + 1;
 /// Giving back this many pages takes tens of milliseconds, so it is left to a thread of its own.
 const SLOW_TO_DISCARD_BYTES: usize = 128 << 20;
-/// A block from half a huge page up to this size starts on huge pages, which costs less than faulting small ones in and moving them later.
+/// A block from half a huge page up to this size can start on huge pages. A larger one would hold its task up for too long.
 const MOST_ENLARGED_AT_ONCE: usize = 32 << 20;
 /// A region may keep this much memory, however little room its process has.
 const LEAST_ROOM_BYTES: usize = 8 << 20;
@@ -49,6 +49,7 @@ struct State {
     traffic: usize,
     /// Whether a thread is seeing to huge pages and stale memory.
     has_upkeep: bool,
+    enlarges_at_once: bool,
     /// A bit for each class that has been asked for in the same time.
     recent_classes: u64,
     /// For each class, the starts of its free blocks. The last freed is the first used again, while it is still in the cache.
@@ -78,12 +79,19 @@ impl RegionPool {
         let state = State {
             traffic: 0,
             has_upkeep: false,
+            enlarges_at_once: false,
             recent_classes: 0,
             spares: [const { Vec::new() }; CLASSES],
             space: Space::new(segment.arena()),
             room: usize::MAX,
         };
         Self(Arc::new(Shared { segment, state: Mutex::new(state) }))
+    }
+
+    /// Has large blocks start on huge pages, which costs less than faulting small ones in and moving them later. But making one waits
+    /// for every core, so this is not for a host that is crowded with processes.
+    pub fn enlarge_at_once(&self) {
+        self.state().enlarges_at_once = true;
     }
 
     /// The segment that it is part of.
@@ -120,9 +128,9 @@ impl RegionPool {
     fn carve(&self, mut state: MutexGuard<State>, bytes: usize) -> Option<usize> {
         state.make_room(bytes);
         let start = state.space.take(bytes, bytes <= LARGE_BYTES)?;
-        let is_huge = (HUGE_PAGE_BYTES / 2..=MOST_ENLARGED_AT_ONCE).contains(&bytes)
-            && stepwise_tensor::knob!("K_HUGE", 1) == 1;
-        let fresh = is_huge.then(|| state.space.take_fresh_pages(start..start + bytes));
+        let is_huge =
+            state.enlarges_at_once && (HUGE_PAGE_BYTES / 2..=MOST_ENLARGED_AT_ONCE).contains(&bytes);
+        let fresh = is_huge.then(|| state.space.fresh_pages(start..start + bytes));
         self.keep_within_room(state);
         // If the system has no huge page, small ones will do.
         fresh.into_iter().flatten().for_each(|page| drop(self.segment().enlarge_page(page)));
@@ -282,6 +290,18 @@ mod tests {
         assert!((0.45..0.55).contains(&kept_share(&pool, 800, 128 << 10)));
         while pool.give_back_stale() {}
         assert!(kept_share(&pool, 800, 128 << 10) < 0.03);
+    }
+
+    #[test]
+    fn a_block_that_starts_on_huge_pages_leaves_its_neighbours_as_they_were() {
+        let pool = RegionPool::new(Segment::create(1).unwrap());
+        pool.enlarge_at_once();
+        let blocks = [1, 2, 3, 4].map(|number| {
+            let mut block = pool.allocate(number * (700 << 10)).unwrap();
+            block.bytes_mut().unwrap().fill(number as u8);
+            (block, number as u8)
+        });
+        assert!(blocks.iter().all(|(block, number)| block.bytes().iter().all(|byte| byte == number)));
     }
 
     #[test]

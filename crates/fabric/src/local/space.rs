@@ -64,11 +64,10 @@ impl Space {
         Some(start)
     }
 
-    /// The offsets of a new block's pages that took no memory before it. They count as enlarged from now on.
-    pub fn take_fresh_pages(&mut self, block: Range<usize>) -> Vec<usize> {
-        let fresh = Vec::from_iter(self.pages_under(&block).filter(|&index| self.pages[index].uses == 1));
-        fresh.iter().for_each(|&index| self.pages[index].is_enlarged = true);
-        fresh.into_iter().map(|index| self.origin + index * HUGE_PAGE_BYTES).collect()
+    /// The offsets of a new block's pages that took no memory before it.
+    pub fn fresh_pages(&self, block: Range<usize>) -> Vec<usize> {
+        let fresh = self.pages_under(&block).filter(|&index| self.pages[index].uses == 1);
+        fresh.map(|index| self.origin + index * HUGE_PAGE_BYTES).collect()
     }
 
     /// Frees a block. Its pages stay.

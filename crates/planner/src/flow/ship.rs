@@ -15,11 +15,11 @@ impl Flow<'_> {
     /// Whether a node runs as part of the sum over replicas that reads it.
     pub fn runs_in_its_sum(&self, id: NodeId) -> bool {
         // Making it saves a pass to write it and a pass to read it.
-        self.has_thin_factors(id, 2.0) && self.seconds(id) <= 2.0 * self.costs.touch(self.bytes(id.into()))
+        self.has_thin_factors(id, 2) && self.seconds(id) <= 2.0 * self.costs.touch(self.bytes(id.into()))
     }
 
     /// Whether a node is a product that only a sum over replicas reads, and is at least so many times as large as its factors.
-    pub fn has_thin_factors(&self, id: NodeId, times: f64) -> bool {
+    pub fn has_thin_factors(&self, id: NodeId, times: u64) -> bool {
         let node = self.node(id);
         let ([reader], Op::Pure(pure), [_]) = (self.readers(id), &node.op, &node.outputs[..]) else {
             return false;
@@ -32,6 +32,6 @@ impl Flow<'_> {
             && !self.landmarks[id.index()]
             && matches!(pure, Pure::Matmul(_))
             && node.inputs.iter().all(|input| self.layout(input.node) == Layout::Replicated)
-            && term >= LEAST_TERM_BYTES.max((times * factors as f64) as u64)
+            && term >= LEAST_TERM_BYTES.max(times * factors)
     }
 }

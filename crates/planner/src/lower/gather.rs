@@ -54,10 +54,10 @@ impl Lowering<'_> {
 
     pub(super) fn replica_sum(&mut self) -> WireId {
         let term = self.input(0).node;
-        let partials = if self.flow.runs_in_its_sum(term) {
-            self.make_and_sum(term)
-        } else if self.is_made_on_holders(term) {
+        let partials = if self.is_made_on_holders(term) {
             vec![Partial { first_replica: 0, wire: self.make_on_holders(term) }]
+        } else if self.flow.runs_in_its_sum(term) {
+            self.make_and_sum(term)
         } else {
             self.merge_locally(Merge::Sum)
         };

@@ -25,6 +25,7 @@ pub(crate) use delegate::delegate_to_tasks;
 use exchange::Exchanges;
 pub(crate) use owners::Ownable;
 use owners::Owners;
+use products::Makers;
 pub(crate) use relays::Ends;
 use routers::Load;
 use rustc_hash::FxHashMap;
@@ -71,7 +72,7 @@ pub(crate) fn lower(
         pools: Pools::default(),
         candidates: Candidates::default(),
         load: Load::of(flow, placement),
-        product_seconds: FxHashMap::default(),
+        makers: Makers::new(placement, form),
         found_keys: FxHashMap::default(),
         writes: Writes::new(flow),
         owners: Owners::default(),
@@ -129,8 +130,7 @@ struct Lowering<'a> {
     pools: Pools,
     candidates: Candidates,
     load: Load,
-    /// The time that each task has been given to make replicas' products.
-    product_seconds: FxHashMap<TaskId, f64>,
+    makers: Makers,
     /// By the variable of the buckets, and a shard's keys.
     found_keys: FxHashMap<(stepwise_graph::VariableRef, WireId), keys::Found>,
     writes: Writes,

@@ -24,11 +24,6 @@ pub(crate) fn by_urgency(net: &Net, costs: &Costs) -> Vec<u32> {
     let mut remaining = vec![0.0f64; net.wires.len()];
     let from_start = |work: &Work| {
         let own = match work.action {
-            Some(Action::CombineBags(_) | Action::Combine { .. })
-                if stepwise_tensor::knob!("K_ROWS", 0) == 1 =>
-            {
-                work.seconds + 1.0
-            }
             Some(_) => work.seconds,
             None if !is_remote(work) => costs.local_hop(),
             None => costs.remote_hop(

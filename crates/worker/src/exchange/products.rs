@@ -32,6 +32,7 @@ fn joins(leaves: &[u32]) -> Vec<u32> {
 mod tests {
     use proptest::prelude::*;
     use stepwise_tensor::DType;
+    use stepwise_tensor::idle_cores::{Job, lend};
     use stepwise_tensor::kernels::Isa;
     use stepwise_tensor::kernels::random::Stream;
 
@@ -45,6 +46,30 @@ mod tests {
             *first = f64::INFINITY;
         }
         kernels::cast(&x, dtype).unwrap()
+    }
+
+    #[test]
+    fn a_large_sum_has_those_bits_too_on_any_number_of_cores() {
+        let (leaves, [rows, columns]) = ([8, 9, 10, 11, 12, 14, 15], [577, 519]);
+        for (transpose_a, transpose_b) in [(true, false), (false, true)] {
+            let pairs = leaves.map(|leaf: u32| {
+                let (seed, depth) = (u64::from(leaf), 80 - 5 * leaf as usize);
+                [
+                    factor(seed, DType::F32, [rows, depth], transpose_a),
+                    factor(seed + 100, DType::F32, [depth, columns], transpose_b),
+                ]
+            });
+            let terms =
+                pairs.each_ref().map(|[a, b]| kernels::matmul(a, transpose_a, b, transpose_b).unwrap());
+            for (isa, cores) in [(Isa::Portable, 2), (Isa::Avx2, 0), (Isa::Avx512, 3)] {
+                let core = |_| Box::new(|job: Job| drop(std::thread::spawn(move || job.run(&|| true)))) as _;
+                isa.limit_this_thread();
+                lend(1 << 20, Box::new(move |_| (0..cores).map(core).collect()));
+                let sum =
+                    sum_of_products(&Matmul { transpose_a, transpose_b }, &leaves, pairs.as_flattened());
+                assert!(sum.unwrap() == tree_sum(&leaves, &terms).unwrap(), "{isa:?}");
+            }
+        }
     }
 
     proptest! {

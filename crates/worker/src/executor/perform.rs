@@ -246,7 +246,8 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
         (Action::Pool(pooling), [map, inputs @ ..]) => {
             exchange::bytes_to_pool(pooling, map, inputs) * BYTE_NS
         }
-        (Action::CombineBags(sums), [map, ..]) => exchange::bytes_to_combine(sums, map) * BYTE_NS,
+        // Most of its terms come from the cache.
+        (Action::CombineBags(sums), [map, ..]) => exchange::bytes_to_combine(sums, map) * BYTE_NS / 2.0,
         (Action::Runs | Action::JoinBags { .. }, _) => bytes() * BYTE_NS,
         (Action::Part(sharded, _), _) => sharded.op.effort(inputs),
         (Action::InSlices(formula), _) => (bytes() + formula.passed_bytes()) * BYTE_NS,

@@ -88,7 +88,7 @@ impl<'a, T: Number> Product<'a, T> {
         let (panel, bytes) = if lanes * size_of::<T>() == 64 {
             (4 * lanes, BLOCK_BYTES)
         } else {
-            (2 * lanes, crate::knob!("K_BLOCK", 256) << 10)
+            (2 * lanes, BLOCK_BYTES / 2)
         };
         let pieces = if threads == 1 {
             1

@@ -80,8 +80,7 @@ fn spread_and_sum<'a>(
     let Some(weights) = weights.collect::<Option<Vec<_>>>() else {
         let elements: usize = finders.iter().map(|(_, values)| values.len()).sum();
         let starts = &map.starts[ids.start..=ids.end];
-        let rows_recur = (starts[ids.len()] - starts[0]) as usize * width >= LEAST_USES * elements
-            && stepwise_tensor::knob!("K_BUSY", 1) == 1;
+        let rows_recur = (starts[ids.len()] - starts[0]) as usize * width >= LEAST_USES * elements;
         let groups = Groups::new(leaves, if rows_recur { elements * size_of::<f32>() } else { 0 });
         groups.sum_busy_ids(
             starts,
