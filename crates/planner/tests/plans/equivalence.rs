@@ -118,6 +118,23 @@ fn so_does_training_when_tasks_route_and_sum_in_place_of_their_agents() {
 }
 
 #[test]
+fn so_does_training_when_holders_make_the_gradients_of_wide_layers() {
+    for towers in [5, 8, 17] {
+        let step = Ranker { towers, rows: 5000, shards: 12, hidden: 768, is_fed: false, delay: None }.step();
+        let mut cluster = cluster(12, 9, 8);
+        let ids = (0..).map(|index| TaskId { machine: MachineId(0), index });
+        cluster.tasks.iter_mut().zip(ids).for_each(|(task, id)| task.id = id);
+        let placer = Placer::CostWith(ExchangeForm::Direct);
+        let (plan, homes) = plan_with(&step, &cluster, placer, &Costs::default()).unwrap();
+        let makers = instructions(&plan)
+            .filter(|(place, it)| matches!((place, &it.action), (Place::Task(_), Action::SumOf { .. })));
+        let makers = std::collections::BTreeSet::from_iter(makers.map(|(place, _)| place));
+        assert_eq!(makers.len(), 2 * towers.div_ceil(8) as usize);
+        Runner::new(&step, &plan, &homes, Interpreter::new()).run(&[vec![], vec![]]);
+    }
+}
+
+#[test]
 fn what_can_fail_still_does_when_only_its_length_is_used() {
     let mut s = Sketch::default();
     let table = s.variable("table", &[10, 2], 3);
