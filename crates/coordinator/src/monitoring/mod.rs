@@ -14,8 +14,8 @@ use stepwise_tensor::Tensor;
 
 use self::slow_steps::SlowSteps;
 pub use self::slow_steps::StepTimes;
-pub use self::traces::ReviewTrace;
 use self::traces::Tracing;
+pub use self::traces::{REVIEWED_STEPS, ReviewTrace};
 use self::vitals::Meter;
 use crate::context::Context;
 use crate::wait::Wait;

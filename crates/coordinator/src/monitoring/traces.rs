@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const REVIEW_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The steps in a review. With three, the median leaves out an interruption.
-const REVIEWED_STEPS: u32 = 3;
+pub const REVIEWED_STEPS: u32 = 3;
 /// About the most instructions that a review gathers. Of a larger plan it takes a different sample of machines each
 /// time, and what the others recorded is soon pushed out.
 const REVIEWED_SPANS: usize = 250_000;
@@ -36,6 +36,8 @@ enum Purpose {
     Request(Caller),
     /// Of one installation of a plan, on one in so many of its machines.
     Review(Fingerprint, PlanId, u64),
+    /// Of a step's first launches, for the rows that they touch. They are too cold to time.
+    Heat(Fingerprint, PlanId),
 }
 
 /// The trace that is being taken.
@@ -69,13 +71,19 @@ impl Tracing {
 #[derive(Debug)]
 pub struct ReviewTrace {
     pub step: Fingerprint,
-    pub plan: PlanId,
+    /// There is none if the trace is only for heat.
+    pub reviewed_plan: Option<PlanId>,
     pub trace: Trace,
 }
 
 impl Monitor {
+    /// A trace for heat gives way until it has its launches, since those may never come.
     pub fn is_tracing(&self) -> bool {
-        self.tracing.is_some()
+        self.tracing.as_ref().is_some_and(|it| it.launches == 0 || !matches!(it.purpose, Purpose::Heat(..)))
+    }
+
+    pub fn trace_for_heat(&mut self, cx: &mut Context, step: Fingerprint, plan: PlanId) {
+        self.tracing = Some(Tracing::new(cx, Purpose::Heat(step, plan), REVIEWED_STEPS));
     }
 
     /// The client that is waiting for a trace.
@@ -118,6 +126,7 @@ impl Monitor {
         step: &Step,
         plan: PlanId,
         places: impl Iterator<Item = Place>,
+        is_holder: impl Fn(MachineId) -> bool,
     ) -> Option<TraceId> {
         let tracing = self.tracing.as_mut().filter(|tracing| tracing.launches > 0 && !tracing.gathering)?;
         // The next epoch gives out the tickets of aborted attempts again, and a trace tells steps apart by ticket.
@@ -127,11 +136,13 @@ impl Monitor {
         let (origins, stride) = match tracing.purpose {
             Purpose::Request(_) => (step.graph.nodes().iter().map(|node| node.origin.clone()).collect(), 1),
             Purpose::Review(_, reviewed, stride) if reviewed == plan => (Vec::new(), stride),
-            Purpose::Review(..) => return None,
+            Purpose::Heat(_, traced) if traced == plan => (Vec::new(), 1),
+            Purpose::Review(..) | Purpose::Heat(..) => return None,
         };
         tracing.launches -= 1;
         let is_sampled = |place: &Place| (u64::from(place.machine().0) + tracing.id.0).is_multiple_of(stride);
-        tracing.places.extend(places.filter(is_sampled));
+        let is_for_heat = matches!(tracing.purpose, Purpose::Heat(..));
+        tracing.places.extend(places.filter(is_sampled).filter(|it| !is_for_heat || is_holder(it.machine())));
         tracing.trace.steps.insert(key.ticket.0, origins);
         let origins = tracing.trace.steps.values().flatten();
         if origins.map(|origin| size_of_val(origin) + origin.0.len()).sum::<usize>() >= MOST_ORIGIN_BYTES {
@@ -173,7 +184,7 @@ impl Monitor {
         is_running: impl Fn(StepKey) -> bool,
     ) -> Option<ReviewTrace> {
         let tracing = self.tracing.as_mut()?;
-        if let Purpose::Review(step, plan, _) = tracing.purpose
+        if let Purpose::Review(step, plan, _) | Purpose::Heat(step, plan) = tracing.purpose
             && !is_installed(step, plan)
         {
             self.tracing = None;
@@ -193,7 +204,10 @@ impl Monitor {
             trace.timelines.sort_by_key(|(_, timeline)| (timeline.place.machine(), timeline.place));
             match purpose {
                 Purpose::Request(caller) => cx.out.reply(caller, Ok(Reply::Traced(Box::new(trace)))),
-                Purpose::Review(step, plan, _) => return Some(ReviewTrace { step, plan, trace }),
+                Purpose::Review(step, plan, _) => {
+                    return Some(ReviewTrace { step, reviewed_plan: Some(plan), trace });
+                }
+                Purpose::Heat(step, _) => return Some(ReviewTrace { step, reviewed_plan: None, trace }),
             }
         }
         None

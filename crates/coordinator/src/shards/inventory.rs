@@ -30,6 +30,10 @@ impl Shards {
         self.holders.keys().copied()
     }
 
+    pub fn is_holder(&self, machine: MachineId) -> bool {
+        self.holders.contains_key(&machine)
+    }
+
     pub fn was_told(&self, machine: MachineId) -> bool {
         self.entered.contains_key(&machine)
     }

@@ -156,6 +156,13 @@ impl Steps {
         step.planned.fingerprint
     }
 
+    /// Whether a session's first so many requests, running or queued, are all of one compiled step.
+    pub fn are_next(&self, id: SessionId, step: Fingerprint, count: usize) -> bool {
+        let running = self.order.slots.iter().map(|slot| &slot.pending).filter(|it| it.session == id);
+        let first = running.chain(&self.sessions[&id].queue).take(count).filter_map(PendingRequest::step);
+        first.filter(|it| it.compiled.fingerprint == step).count() == count
+    }
+
     /// Whether a session's next step has been restarted so often that others must wait for it to be launched first.
     pub fn goes_first(&self, id: SessionId, now: Duration) -> bool {
         self.front_step(id).restart_costs.has_head_start(now)

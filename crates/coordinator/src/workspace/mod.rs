@@ -281,9 +281,11 @@ impl Workspace {
     fn advance_trace(&mut self, cx: &mut Context) {
         let is_installed = |step, plan| self.plans.is_installed(step, plan);
         let finished = self.monitor.advance_trace(cx, is_installed, |key| self.steps.is_in_flight(key));
-        if let Some(ReviewTrace { step, plan, trace }) = finished {
+        if let Some(ReviewTrace { step, reviewed_plan, trace }) = finished {
             self.shards.find_hot_shards(cx, step, &trace, |step| self.plans.is_compiled(step));
-            self.plans.begin_review(cx, step, plan, trace);
+            if let Some(plan) = reviewed_plan {
+                self.plans.begin_review(cx, step, plan, trace);
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use stepwise_protocol::step::Shortage;
 
 use super::Workspace;
 use crate::context::Context;
-use crate::monitoring::StepTimes;
+use crate::monitoring::{REVIEWED_STEPS, StepTimes};
 use crate::planner::Fingerprint;
 use crate::plans::Route;
 use crate::steps::{CommittedStep, FailedAttempt, Settled, Turn};
@@ -48,6 +48,9 @@ impl Workspace {
         }
         if let Some(turn) = self.steps.skip_turn(cx, session) {
             return turn;
+        }
+        if self.shards.awaits_split_ranges(cx.now) {
+            return Turn::Passed;
         }
         match self.prepare_step(cx, session) {
             Ok((step, route)) if !self.steps.gather_feeds(cx, session, route.root) => {
@@ -105,7 +108,15 @@ impl Workspace {
         step: Fingerprint,
         route: &Arc<Route>,
     ) -> Turn {
-        let trace = |key, graph: &_| self.monitor.mark_for_trace(key, graph, route.plan, route.places());
+        if !self.monitor.is_tracing()
+            && self.steps.are_next(session, step, REVIEWED_STEPS as usize)
+            && self.shards.take_first_look(cx, step, &route.variables, |step| self.plans.is_compiled(step))
+        {
+            self.monitor.trace_for_heat(cx, step, route.plan);
+        }
+        let is_holder = |machine| self.shards.is_holder(machine);
+        let trace =
+            |key, graph: &_| self.monitor.mark_for_trace(key, graph, route.plan, route.places(), is_holder);
         match self.steps.launch_next(cx, session, route, &self.plans, &self.snapshots, trace) {
             Ok(has_predecessor) => {
                 self.plans.note_launch(step, has_predecessor);

@@ -11,6 +11,8 @@ use stepwise_trace::{Touch, Trace};
 
 /// A task is hot if its load is this many times the mean of the others'. One that has taken over from another has two.
 const HOT: f64 = 3.0;
+/// A task whose load is this many times the mean of the others', and much the same in each traced step, needs no second trace.
+const PLAINLY_HOT: f64 = 10.0;
 
 /// Of variables that are divided alike among the same homes, such as a table and its optimizer's state.
 #[derive(Debug)]
@@ -99,6 +101,21 @@ impl<'a> LoadSample<'a> {
         hot(&by_task(self.homes.iter().copied().zip(self.loads())), least)
     }
 
+    /// Whether some task is so hot, all through the `trace`, that neither chance nor an odd batch can be the cause.
+    pub fn is_plainly_hot(&self, least: f64, trace: &Trace) -> bool {
+        let loads = by_task(self.homes.iter().copied().zip(self.loads()));
+        let mut hot = hotter_than(PLAINLY_HOT, &loads, least).into_iter();
+        hot.any(|task| works_evenly(task, trace) && self.stays_in_place(task))
+    }
+
+    /// Whether all the samples of each of a task's shards overlap. Those of steps that sweep through a table do not.
+    fn stays_in_place(&self, task: TaskId) -> bool {
+        self.homes.iter().zip(&self.samples).filter(|(home, _)| **home == task).all(|(_, samples)| {
+            let latest_start = samples.iter().filter_map(|(rows, _)| rows.iter().min()).max();
+            latest_start <= samples.iter().filter_map(|(rows, _)| rows.iter().max()).min()
+        })
+    }
+
     /// The rows sampled from one shard, ascending, and the load that each stands for.
     pub fn marks(&self, shard: u32) -> Vec<(usize, f64)> {
         let samples = self.samples[shard as usize].iter();
@@ -116,7 +133,22 @@ pub fn by_task(loads: impl Iterator<Item = (TaskId, f64)>) -> BTreeMap<TaskId, f
 }
 
 pub fn hot(loads: &BTreeMap<TaskId, f64>, least: f64) -> BTreeSet<TaskId> {
+    hotter_than(HOT, loads, least)
+}
+
+/// Whether there are several steps, and in each the task's instructions took at least half as many bytes as in any other.
+fn works_evenly(task: TaskId, trace: &Trace) -> bool {
+    let mut bytes: BTreeMap<_, u64> = trace.steps.keys().map(|&step| (step, 0)).collect();
+    let own = trace.timelines.iter().filter(|(_, timeline)| timeline.place == Place::Task(task));
+    for span in own.flat_map(|(_, timeline)| &timeline.spans) {
+        bytes.entry(span.step).and_modify(|sum| *sum = sum.saturating_add(span.bytes));
+    }
+    let most = bytes.values().copied().max().unwrap_or(0);
+    bytes.len() > 1 && bytes.values().all(|&sum| sum > most / 2)
+}
+
+fn hotter_than(factor: f64, loads: &BTreeMap<TaskId, f64>, least: f64) -> BTreeSet<TaskId> {
     let (total, others) = (loads.values().sum::<f64>(), loads.len() as f64 - 1.0);
-    let is_hot = |load: f64| load >= least && load * others > HOT * (total - load);
+    let is_hot = |load: f64| load >= least && load * others > factor * (total - load);
     loads.iter().filter(|&(_, &load)| is_hot(load)).map(|(&task, _)| task).collect()
 }

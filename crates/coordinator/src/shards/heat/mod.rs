@@ -1,6 +1,6 @@
 //! Spreads a shard that gets far more than its share of the work, while training goes on.
 //!
-//! The traces of reviews say which rows each task touches, which `load_sample` adds up, and `rebalance` decides what to do.
+//! The traces of reviews, and one of a step's first launches, say which rows each task touches, which `load_sample` adds up, and `rebalance` decides what to do.
 //! A hot shard is *cut* where it lies, by one record in the log and a new epoch. Its *split ranges* are shards like any
 //! other, and are then moved like any other. Those that have cooled are moved back and joined, once cuts run short.
 //!
@@ -32,6 +32,8 @@ const REST_WINDOWS: u32 = 8;
 /// While one rebalance follows another the wait doubles, up to this many times, so that heat which keeps moving is not
 /// chased.
 const MOST_DOUBLINGS: u32 = 5;
+/// After a cut, steps wait up to this long for the split ranges to move. One new plan then does for both, and none runs on the hot task.
+const MOVES_AWAITED: Duration = Duration::from_millis(600);
 
 #[derive(Debug, Default)]
 pub(super) struct Heat {
@@ -41,6 +43,7 @@ pub(super) struct Heat {
     pending: BTreeMap<Sharding, PendingRebalance>,
     rebalanced_at: Option<Duration>,
     doublings: u32,
+    moves_awaited_until: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -49,6 +52,8 @@ struct Detections {
     candidates: BTreeSet<(VariableId, TaskId)>,
     /// Whether the last look found the first of them.
     are_new: bool,
+    /// Whether the next trace is of the step's first launches.
+    is_first_look: bool,
 }
 
 #[derive(Debug)]
@@ -93,6 +98,30 @@ impl Shards {
         self.heat.detections.get(&step).is_some_and(|detections| detections.are_new)
     }
 
+    /// Whether a step's next launches should be traced for heat, which is so once if it uses a table that could have any.
+    pub fn take_first_look(
+        &mut self,
+        cx: &Context,
+        step: Fingerprint,
+        variables: &[VariableId],
+        is_compiled: impl Fn(Fingerprint) -> bool,
+    ) -> bool {
+        if self.heat.detections.contains_key(&step) {
+            return false;
+        }
+        self.heat.detections.retain(|step, _| is_compiled(*step));
+        self.heat.detections.insert(step, Detections { is_first_look: true, ..Detections::default() });
+        let mut entries = variables.iter().map(|id| &cx.metadata(self.id).catalog[id]);
+        entries.any(|entry| {
+            entry.homes.len() > 1 && entry.declaration.shard_bytes(0) >= cx.settings.least_hot_bytes
+        })
+    }
+
+    /// Whether steps should wait for the moves that follow a cut.
+    pub fn awaits_split_ranges(&self, now: Duration) -> bool {
+        now < self.heat.moves_awaited_until && !self.moves.destinations.is_empty()
+    }
+
     /// Looks for hot shards in a trace of one step, and forgets the steps that are no longer compiled.
     pub fn find_hot_shards(
         &mut self,
@@ -107,8 +136,10 @@ impl Shards {
         pending.retain(|_, earlier| earlier.step != step && detections.contains_key(&earlier.step));
         let (detections, mut room) = (detections.entry(step).or_default(), None);
         detections.are_new = false;
+        let is_first_look = std::mem::take(&mut detections.is_first_look);
         for load_sample in LoadSample::all(cx.metadata(self.id), trace) {
-            let is_hot = detections.confirm(&load_sample, &load_sample.hot_homes(least));
+            let is_hot = detections.confirm(&load_sample, &load_sample.hot_homes(least))
+                || is_first_look && load_sample.is_plainly_hot(least, trace);
             let is_cut = !load_sample.sharding.cuts().is_empty();
             if !(is_hot || is_cut) || !self.moves.is_empty() || pending.contains_key(&load_sample.sharding) {
                 continue;
@@ -170,6 +201,7 @@ impl Shards {
         }
         self.heat.note_rebalance(cx);
         if is_resplit {
+            self.heat.moves_awaited_until = cx.now + MOVES_AWAITED;
             self.note_new_holders(cx.now);
         }
         is_resplit.then_some(Interruption::NewCuts)

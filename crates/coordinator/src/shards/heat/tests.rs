@@ -1,8 +1,9 @@
 use std::ops::Range;
 
-use stepwise_graph::Sharding;
-use stepwise_program::{Homes, MachineId, Standbys, TaskId};
+use stepwise_graph::{NodeId, Sharding};
+use stepwise_program::{Homes, MachineId, Place, Standbys, TaskId};
 use stepwise_protocol::VariableId;
+use stepwise_trace::{Cause, Span, Timeline, Trace};
 
 use super::load_sample::{LoadSample, by_task};
 use super::rebalance::{Rebalance, Room, gather, relieve_standbys, spread};
@@ -136,4 +137,47 @@ fn a_hot_spot_can_wander_for_ever() {
         assert!((0..4).any(|_| !table.treat(&rows, |load_sample, room| gather(load_sample, LEAST, room))));
         assert!(table.imbalance(&rows, |shard| table.homes[shard]) < 2.0, "turn {turn}");
     }
+}
+
+/// Whether one trace is enough, if the first task has `times` the load of each other, and handles these bytes in its steps.
+fn is_plainly_hot(times: f64, step_bytes: &[u64], rows: [&[usize]; 2]) -> bool {
+    let table = Table::new();
+    let load_sample = LoadSample {
+        variables: vec![VariableId(0)],
+        sharding: table.sharding.clone(),
+        homes: &table.homes,
+        standbys: &table.standbys,
+        row_bytes: 1,
+        seen: table.homes.iter().copied().collect(),
+        samples: (0..SHARDS)
+            .map(|shard| rows.map(|rows| (rows, LEAST * if shard == 0 { times } else { 1.0 })).into())
+            .collect(),
+    };
+    let span = |(step, &bytes)| Span {
+        step,
+        node: NodeId(0),
+        label: 0,
+        start: 0,
+        end: 0,
+        bytes,
+        cause: Cause::Launch,
+        sent: None,
+    };
+    let spans: Vec<_> = (0..).zip(step_bytes).map(span).collect();
+    let steps = spans.iter().map(|span| (span.step, Vec::new())).collect();
+    let timeline = Timeline { place: Place::Task(task(0)), labels: Vec::new(), spans, touches: Vec::new() };
+    load_sample.is_plainly_hot(
+        LEAST,
+        &Trace { timelines: vec![(String::new(), timeline)], steps, ..Trace::default() },
+    )
+}
+
+#[test]
+fn one_trace_is_enough_only_for_great_heat_in_every_step() {
+    const SAME: [&[usize]; 2] = [&[0, 8], &[1, 9]];
+    assert!(!is_plainly_hot(20.0, &[900, 1000, 800], [&[0, 4], &[5, 9]]), "it sweeps through the table");
+    assert!(is_plainly_hot(20.0, &[900, 1000, 800], SAME));
+    assert!(!is_plainly_hot(5.0, &[900, 1000, 800], SAME), "it is only warm");
+    assert!(!is_plainly_hot(20.0, &[20, 3000, 20], SAME), "one batch was odd");
+    assert!(!is_plainly_hot(20.0, &[1000], SAME), "one step shows nothing of the others");
 }
