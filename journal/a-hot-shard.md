@@ -101,3 +101,24 @@ three. Holding steps back would mend it here, but would be a long pause for a la
 | Core-ms a step | 324, 318, 315 | 327, 344, 346 |
 
 Without them the job reaches the plain rate once the shard is cut, so the first seconds are the whole miss. The figure in the docs is from `33bb0fa5`. In runs of 12 s, `a054268b` had made 2,977, 3,399 and 3,391.
+
+## A cut at the third step
+
+**Problem.** The leader's log showed where the first seconds went: 63 steps at the hot pace before the cut, a plan, 16 more while the offcuts moved, and two more plans. The earlier try had removed only 32 of those steps.
+
+- **A step's first three launches are traced for heat,** on the holders alone, if its session keeps that many in flight. They are no review, since they are too cold to time. The rule of `8177ce9e` judges that one trace.
+  It now also wants the steps' rows to overlap, or a program that fills a table in order would have its first shard cut.
+- **Steps wait up to 0.6 s for the offcuts to move.** That took 0.3 s on four cores, and one plan then does for both changes. The limit answers the objection above: a slow move goes on beside steps as before.
+
+These are runs of 12 s with a save, in turns on 32 quiet cores of an AMD EPYC. The two changes were not timed apart, and these runs were not replayed.
+
+| | `13ecc99e` | With both |
+|---|---|---|
+| Plain, steps a minute | 3,002 (its shards took 2.3 s to load), 3,615, 3,584 | 3,849, 3,793, 3,769 |
+| Hot | 2,566, 2,854, 2,859 | 3,524, 3,581, 3,558 |
+| Of the plain median | 80% | 94% |
+| Hot steps in the first 5 s | 100, 108, 107 | 258, 258, 260 |
+| Plans installed | 4 | 2 |
+| Longest pause, s | 0.21, 0.19, 0.28 | 0.52, 0.48, 0.44 |
+
+We know of no reason for the plain runs to differ. One pair at the default 65 s made 3,656 against 3,987, which is 92%.

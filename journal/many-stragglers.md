@@ -40,3 +40,22 @@ A cluster in which more than half of the machines are slow has no stragglers. A 
 
 Until a step's pace had been measured, its plans left out every straggler. That takes 16 steps, which is 40 s for steps of 2.5 s, and such a job on 60 machines had 130 findings of 20 to 50 ms. Its last forecast now stands in for its pace.
 This was found by reading, and has not been run on those machines.
+
+## A quarter of the machines, at full size
+
+An earlier figure of "3 to 5 s" was the window in which the rate had been measured, and not the time that it took. So we counted `larkspur`'s steps in each half second, on 32 quiet cores, while 13 of its 50 compute machines
+were stopped for 0.4 s at a time with 10 to 30 ms between. Nothing was changed for it. The other 37 machines' share of the calm rate is about 24.
+
+| Calm | To 0.5 s | 1 | 1.5 | 2 | 2.5 | 3 | 3.5 | 4 |
+|---|---|---|---|---|---|---|---|---|
+| 31 | 2 | 1 | 2 | 21 | 30 | 27 | 25 | 27 |
+| 32 | 3 | 1 | 2 | 17 | 28 | 30 | 29 | 30 |
+| 33 | 3 | 1 | 1 | 15 | 25 | 32 | 29 | 31 |
+
+## Links that are merely full
+
+[`dlrm`'s machines were marked](sums-in-waves.md) for answering 200 to 300 ms late behind their own traffic, in steps of 2.5 s, and a lag of 200 ms is always left out. [Trials](remedies-on-trial.md) guard only hand-overs.
+
+Asking agents whether their links are full would not do, since a link that has become slow is full too. But a queue of the job's own making drains in every step. So late answers are no finding while the lag is under half of
+the step's usual time, and the machine has answered promptly within two such times. A link that holds the steps up stays full for longer, and a machine that keeps stopping still shows in its tasks.
+A ping that waits for over half a second still counts as an outage.

@@ -30,6 +30,9 @@ The refusal does not wait for the store. A log that is lost before the next mani
 
 So do the two cases of `connect`. `OutcomeUnknown` for such steps would hide the reason of one that certainly was not applied, and take the session's later steps along.
 
+**Weighed, and not built.** If only `compile` made variables, and a step on a missing one were refused, the class would be gone. But the guides have said since 0.2 that a step which is run again after an undone drop
+makes its variable afresh, and that steps behind another session's drop go on. Sparing the first of those would keep the class, and so the provisional list.
+
 **Test.** The coordinator's `tests/refused_steps.rs`, in which `a_step_that_fails_under_the_next_leader_leaves_no_variable` is expected to fail. In `tests/cluster/test_calls_without_a_store.py`,
 `test_a_read_or_a_write_with_bad_arguments_makes_no_variable` and the four after it. `test_a_step_that_was_explained_is_still_refused_and_runs_once_the_row_is_zeroed` has a real padding row.
 `test_a_bad_write_changes_nothing` had relied on a bad write to make its variable, and now tries each one both before and after that exists.
