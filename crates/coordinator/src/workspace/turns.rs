@@ -204,6 +204,7 @@ impl Workspace {
 
     /// Tries a step that was refused memory alone, and then on other tasks. It fails only if neither helps.
     fn answer_shortage(&mut self, cx: &mut Context, failed: FailedAttempt, shortage: Shortage) {
+        log_in!(info, cx.state(self.id), why = failed.failure.message, "a step was refused memory");
         if self.steps.may_fit_alone(&failed, shortage.is_crowded) {
             self.plans.run_singly(failed.plan, cx.now);
             return self.steps.retry_alone(cx, &failed, false);

@@ -444,7 +444,8 @@ impl<'l, 'a> Builder<'l, 'a> {
         let counts = [0].into_iter().chain(targets.iter().map(|&(count, _)| count));
         let sizes: Vec<Size> = counts.map(|count| Size::of(count * ID_BYTES)).collect();
         let first_replica = sources[0].first_replica;
-        let outputs = self.lowering.emit_pass(action, place, inputs, &sizes, count(sources));
+        let router = self.router_for(place, sources);
+        let outputs = self.lowering.emit_pass(action, router, inputs, &sizes, count(sources));
         let lane = |(index, (&ids, (count, dispatch)))| Lane {
             index,
             is_replica: false,

@@ -16,6 +16,8 @@ const SERIAL_SHARE: f64 = 1.0 / 32.0;
 const OVERLAPPED_SHARE: f64 = 1.0 / 16.0;
 /// Routing runs steps ahead, so one task may spend this share of a step on it.
 const ROUTING_SHARE: f64 = 0.5;
+/// So many ids from other machines are routed by an agent, and not by a task that holds their rows.
+const LONG_ROUTE_IDS: u64 = 250_000;
 
 /// What a whole step asks of its cores.
 pub(super) struct Load {
@@ -94,6 +96,16 @@ impl Builder<'_, '_> {
         let others = load.row_seconds - seconds;
         others > seconds.max(flow.costs.local_hop())
             && (!suits_tasks || seconds <= ROUTING_SHARE * load.core_seconds)
+    }
+
+    /// Where the route of a junction at `place` is made. Routes run steps ahead and cannot be interrupted, so a long one on a task
+    /// would hold up the rows of an earlier step. An agent that only passes on other machines' ids has a thread to spare for it.
+    pub(super) fn router_for(&self, place: Place, sources: &[Lane]) -> Place {
+        let is_remote = |lane: &Lane| self.lowering.net.machine(lane.ids) != place.machine();
+        match count(sources) >= LONG_ROUTE_IDS && sources.iter().all(is_remote) {
+            true => Place::Agent(place.machine()),
+            false => place,
+        }
     }
 
     /// One junction for all the sources, on a task that holds a shard. Each table's is on another.

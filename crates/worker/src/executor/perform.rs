@@ -233,6 +233,9 @@ pub(super) fn is_product(action: &Action) -> bool {
 pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
     const BYTE_NS: f64 = 0.125;
     const ID_BYTE_NS: f64 = 1.0;
+    // The table of more ids than this is in no cache.
+    const CACHED_ID_BYTES: f64 = 1e6;
+    const UNCACHED_ID_BYTE_NS: f64 = 10.0;
     let bytes = || inputs.iter().map(|input| input.bytes().len()).sum::<usize>() as f64;
     match (action, inputs) {
         (Action::Compute(pure), _) => pure.effort(inputs),
@@ -252,6 +255,7 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
         (Action::Part(sharded, _), _) => sharded.op.effort(inputs),
         (Action::InSlices(formula), _) => (bytes() + formula.passed_bytes()) * BYTE_NS,
         (Action::Merge(_), _) => bytes() * BYTE_NS,
+        (Action::Route(_), _) if bytes() > CACHED_ID_BYTES => bytes() * UNCACHED_ID_BYTE_NS,
         (
             Action::Route(_)
             | Action::RouteToOwners(_)
