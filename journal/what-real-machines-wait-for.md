@@ -10,3 +10,8 @@ One box cannot answer these, since its links cost nothing and its machines share
 1. Does an agent wait for a core behind its own towers? Does the main job gain if tasks give way to it?
 2. How many of the main job's packets are acknowledgements or needless repeats, and what do they cost?
 3. Where does a step of `dlrm` go on links of 1 Gbit/s, and do 8 steps in flight beat 3 there?
+
+## Questions for a second sitting
+
+4. Stalled machines set the main job's pace. Do fewer owners, which give those machines fewer frames, shorten a step?
+5. Why did `dlrm` end three epochs in 28 steps, with nothing in the log? What does it gain when long routes leave the shards' tasks?
