@@ -17,7 +17,6 @@ LEFT = {
         "history packed",
     ],
     "node": ["lending threads"],
-    "planner": ["costs earlier explain fan flow partition place precedent predict traffic"],
 }
 """The circles that each crate still has. They may shrink or go, and nothing may join them."""
 

@@ -30,8 +30,10 @@ mod plan;
 mod precedent;
 mod predict;
 mod request;
+mod rng;
 mod threads;
 mod traffic;
+mod wording;
 
 pub use cluster::{Cluster, Task};
 pub use costs::{Costs, Timings};

@@ -6,10 +6,10 @@ use stepwise_graph::{GraphError, NodeId, Op, Pure, UpdateKind};
 use stepwise_program::{Action, Place, TaskId};
 
 use crate::Cluster;
-use crate::explain::size;
 use crate::flow::Flow;
 use crate::net::{Net, WireId, Work};
 use crate::place::{Placement, shard_bytes};
+use crate::wording::size;
 
 #[derive(Default)]
 struct Usage {

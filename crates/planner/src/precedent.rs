@@ -1,13 +1,10 @@
 //! What a search for a plan decided, so that the plan can be repaired after a fault without another search.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
 use stepwise_program::{ExchangeForm, Homes, TaskId};
 
 use crate::Forecast;
-use crate::place::Placement;
 
 /// The decisions behind a plan. It is far smaller than the plan, and only advice: any precedent gives a correct plan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,7 +15,7 @@ pub struct Precedent {
     /// For each node that needs one task.
     pub(crate) tasks: Vec<Option<TaskId>>,
     pub(crate) choices: Choices,
-    seconds: f64,
+    pub(crate) seconds: f64,
 }
 
 /// The choices, other than placement, that are made by comparing forecasts.
@@ -31,21 +28,6 @@ pub(crate) struct Choices {
 }
 
 impl Precedent {
-    pub(crate) fn new(placement: &Placement, choices: Choices, forecast: &Forecast) -> Self {
-        let mut spreads: Vec<(NodeId, &Arc<[TaskId]>)> = Vec::new();
-        for (id, spread) in (0..).map(NodeId).zip(&placement.spreads) {
-            let is_new = |spread: &&_| !spreads.iter().any(|(_, other)| Arc::ptr_eq(spread, other));
-            spreads.extend(spread.as_ref().filter(is_new).map(|spread| (id, spread)));
-        }
-        Self {
-            homes: placement.homes.clone(),
-            spreads: spreads.into_iter().map(|(id, spread)| (id, spread.to_vec())).collect(),
-            tasks: placement.tasks.clone(),
-            choices,
-            seconds: forecast.seconds,
-        }
-    }
-
     /// Where these nodes' replicas were.
     pub(crate) fn spread_of(&self, nodes: &[NodeId]) -> Option<&[TaskId]> {
         let first = nodes.iter().min()?;
@@ -54,7 +36,7 @@ impl Precedent {
 
     /// The old forecast, which stands in for a repaired plan's until that has been measured.
     pub(crate) fn forecast(&self) -> Forecast {
-        let time = crate::explain::time(self.seconds);
+        let time = crate::wording::time(self.seconds);
         let text = format!("Predicted cost: {time} a step, as for the plan that this one was repaired from.");
         Forecast { seconds: self.seconds, lateness: 0.0, utilization: Vec::new(), text }
     }

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use stepwise_graph::{NodeId, Op, UpdateKind};
 use stepwise_program::Place;
 
-use crate::explain::{describe_node, section, size};
 use crate::flow::Flow;
 use crate::net::Net;
 use crate::partition::Message;
+use crate::wording::{describe_node, section, size};
 
 /// The messages that one process sends for one node, either to other machines or inside its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

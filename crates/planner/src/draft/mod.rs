@@ -84,10 +84,11 @@ impl<'a> Drafter<'a> {
             operations,
             description: report.describe_plan(placer, operations, model.places())
                 + &ownable.describe(flow, choices.form),
-            precedent: Precedent::new(&placement, *choices, &forecast).into(),
+            precedent: placement.precedent(*choices, forecast.seconds).into(),
             forecast,
             model: model.into(),
-            searched_tasks: (!costs.is_hasty).then(|| EarlierTasks::new(flow, &placement.tasks).into()),
+            searched_tasks: (!costs.is_hasty)
+                .then(|| EarlierTasks::new(&flow.hashes(), &placement.tasks).into()),
             traffic: traffic.into(),
         };
         Ok((plan, placement.homes))

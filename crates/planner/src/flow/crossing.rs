@@ -1,9 +1,8 @@
 //! What a table's bags would send between machines, and which values cross in 16 bits.
 
-use stepwise_graph::{NodeId, Op, Pure, Value};
+use stepwise_graph::{NodeId, Op, Pure, Value, Variable};
 
 use super::{Bagging, Flow};
-use crate::place::row_bytes;
 
 /// The size of what says where a ragged bag ends.
 pub(crate) const RUN_BYTES: u64 = size_of::<[i64; 2]>() as u64;
@@ -58,4 +57,9 @@ pub(crate) fn distinct_rows(ids: f64, rows: f64) -> f64 {
     // So many of the busiest rows are nearly sure to be named.
     let busy = (ids / (1.0 + rows.ln_1p())).max(f64::EPSILON);
     (busy * (rows / busy).ln_1p()).min(ids)
+}
+
+pub(crate) fn row_bytes(variable: &Variable) -> u64 {
+    let lengths = variable.shape.iter().skip(1);
+    lengths.fold(variable.dtype.size() as u64, |bytes, &length| bytes.saturating_mul(length as u64))
 }

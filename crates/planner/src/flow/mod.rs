@@ -4,6 +4,7 @@
 mod bags;
 mod chain;
 mod crossing;
+mod hashes;
 mod in_transit;
 mod layout;
 mod narrow;
@@ -15,7 +16,7 @@ mod sink;
 mod sizes;
 
 pub(crate) use bags::{Bagging, Baggings, Section};
-pub(crate) use crossing::{RUN_BYTES, distinct_rows};
+pub(crate) use crossing::{RUN_BYTES, distinct_rows, row_bytes};
 pub(crate) use layout::Layout;
 use rustc_hash::FxHashMap;
 pub(crate) use sharded::Distribution;

@@ -6,9 +6,9 @@ use stepwise_graph::{NodeId, Op};
 use stepwise_program::{Place, TaskId};
 
 use super::exchange::{Builder, Exchange, Lane, count};
-use crate::flow::{Flow, Layout};
+use crate::flow::{Flow, Layout, row_bytes};
 use crate::net::Dispatch;
-use crate::place::{Placement, row_bytes};
+use crate::place::Placement;
 
 /// A task may have this share of a core's step in one piece, while other cores wait for it.
 const SERIAL_SHARE: f64 = 1.0 / 32.0;

@@ -43,7 +43,7 @@ impl<'a> Lowering<'a> {
     }
 
     pub(super) fn row_bytes(&self, variable: VariableRef) -> u64 {
-        crate::place::row_bytes(&self.flow.graph.variables()[variable.index()])
+        crate::flow::row_bytes(&self.flow.graph.variables()[variable.index()])
     }
 
     pub(super) fn read(&mut self, variable: VariableRef) -> Vec<Wires> {

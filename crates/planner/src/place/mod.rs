@@ -6,7 +6,6 @@ mod copies;
 mod packing;
 mod repair;
 mod replicas;
-mod rng;
 mod room;
 mod shards;
 mod singles;
@@ -22,11 +21,10 @@ use constraints::Constraints;
 pub(crate) use copies::place_standbys;
 pub use copies::{MissingCopy, place_copies, standby_beside};
 pub(crate) use repair::repair;
-pub(crate) use rng::Rng;
 use room::Room;
 pub(crate) use room::repels_shards;
 pub use shards::place_shards;
-pub(crate) use shards::{row_bytes, shard_bytes};
+pub(crate) use shards::shard_bytes;
 use singles::Setting;
 use stepwise_graph::{GraphError, Origin};
 use stepwise_program::{Homes, MachineId, Placer, TaskId};
@@ -36,6 +34,7 @@ pub use unsteady::unsteady_holders;
 
 use crate::Cluster;
 use crate::flow::Flow;
+use crate::rng::Rng;
 
 /// Where everything runs.
 #[derive(Clone)]

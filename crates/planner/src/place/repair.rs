@@ -1,12 +1,16 @@
 //! Places a step as its precedent did, and moves only what has lost its task.
 
+use std::sync::Arc;
+
 use std::collections::{BTreeMap, BTreeSet};
+use stepwise_graph::NodeId;
 
 use stepwise_program::{Homes, TaskId};
 
 use super::constraints::Constraints;
 use super::{Placement, Room, choose_root, replicas};
 use crate::flow::Flow;
+use crate::precedent::Choices;
 use crate::{Cluster, Precedent};
 
 /// Gives `None` if the precedent does not suit the step or the cluster, and then a search has to find out why.
@@ -67,4 +71,22 @@ fn substitutes(
         None => (*task, vacant.next().expect("the cluster has tasks")),
     };
     used.iter().map(substitute).collect()
+}
+
+impl Placement {
+    /// What a later repair needs of a plan that has this placement, and should take these `seconds` a step.
+    pub fn precedent(&self, choices: Choices, seconds: f64) -> Precedent {
+        let mut spreads: Vec<(NodeId, &Arc<[TaskId]>)> = Vec::new();
+        for (id, spread) in (0..).map(NodeId).zip(&self.spreads) {
+            let is_new = |spread: &&_| !spreads.iter().any(|(_, other)| Arc::ptr_eq(spread, other));
+            spreads.extend(spread.as_ref().filter(is_new).map(|spread| (id, spread)));
+        }
+        Precedent {
+            homes: self.homes.clone(),
+            spreads: spreads.into_iter().map(|(id, spread)| (id, spread.to_vec())).collect(),
+            tasks: self.tasks.clone(),
+            choices,
+            seconds,
+        }
+    }
 }

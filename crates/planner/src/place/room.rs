@@ -143,7 +143,7 @@ impl<'a> Room<'a> {
         };
         self.choices(allowed, kind).into_iter().map(roomy).find(|tasks| !tasks.is_empty()).ok_or_else(|| {
             let most = allowed.tasks.iter().map(|&task| self.free_bytes[task]).max().unwrap_or(0);
-            let [bytes, most] = [bytes, most].map(crate::explain::size);
+            let [bytes, most] = [bytes, most].map(crate::wording::size);
             format!("it needs {bytes} of memory, and no task that it may use has more than {most} free")
         })
     }

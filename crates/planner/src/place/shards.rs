@@ -9,7 +9,8 @@ use stepwise_program::{Homes, TaskId};
 use super::Room;
 use super::constraints::Allowed;
 use crate::Cluster;
-use crate::explain::size;
+use crate::flow::row_bytes;
+use crate::wording::size;
 
 /// Gives a home to each shard of `variable` that has `None` in `homes`, and keeps the others.
 ///
@@ -23,11 +24,6 @@ pub fn place_shards(
     let mut room = Room::new(cluster, None);
     let allowed = Allowed::by(&variable.constraint, cluster).map_err(|message| variable.blame(message))?;
     fill(&mut room, &[variable], &allowed, homes, beside.unwrap_or_default())
-}
-
-pub(crate) fn row_bytes(variable: &Variable) -> u64 {
-    let lengths = variable.shape.iter().skip(1);
-    lengths.fold(variable.dtype.size() as u64, |bytes, &length| bytes.saturating_mul(length as u64))
 }
 
 /// The bytes of one shard of each of some variables.

@@ -6,8 +6,8 @@ use std::ops::Range;
 use stepwise_graph::{NodeId, Op, TaskKind, VariableRef};
 use stepwise_program::{Homes, MachineId, TaskId};
 
-use super::{Room, row_bytes};
-use crate::flow::{Flow, Section};
+use super::Room;
+use crate::flow::{Flow, Section, row_bytes};
 
 /// A dense variable of more than this is placed as a table is, so that large ones do not all load one link.
 const LARGE_DENSE_BYTES: u64 = 1 << 20;

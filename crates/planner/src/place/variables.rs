@@ -8,9 +8,9 @@ use stepwise_program::{Homes, TaskId};
 use super::Room;
 use super::affinity::{Affinity, Sets};
 use super::constraints::{Allowed, Anchor, Constraints, NOT_NEAR};
-use super::shards::{fill, row_bytes, shard_bytes};
+use super::shards::{fill, shard_bytes};
 use super::tables::Tables;
-use crate::flow::{Flow, Layout};
+use crate::flow::{Flow, Layout, row_bytes};
 
 /// Whole variables that are used together share a task up to this size, and so share their messages. Updating
 /// much more than this on one task would take longer than those messages do.

@@ -6,7 +6,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use stepwise_program::Place;
 
 use super::{Job, Kind, Priced};
-use crate::place::Rng;
+use crate::rng::Rng;
 
 /// The most jobs to simulate, over all steps. A larger plan makes do with one step.
 const EFFORT: usize = 1_500_000;

@@ -8,8 +8,9 @@ use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, VariableRef};
 use stepwise_program::{Action, MachineId, Place, Register, ShardRef};
 
+use super::families::{Family, Rows};
 use super::nest::{Nest, NestNode};
-use super::ownable::{Family, Rows, served_variable};
+use super::ownable::served_variable;
 use super::{Division, Member, Owned, Team};
 use crate::fan::aligned_groups;
 use crate::lower::Lowering;

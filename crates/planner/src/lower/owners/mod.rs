@@ -5,6 +5,7 @@
 //! themselves as they always do. Owners run the same kernels on the same bits, so the two stay equal.
 
 mod dense;
+mod families;
 mod nest;
 mod ownable;
 mod tables;
@@ -19,9 +20,9 @@ use stepwise_program::{Action, ExchangeForm, MachineId, Place, Register, TaskId}
 use stepwise_tensor::Tensor;
 
 use self::dense::Stripes;
+use self::families::{Family, Rows, has_rows_of};
 use self::nest::Nest;
 pub(crate) use self::ownable::Ownable;
-use self::ownable::{Family, Rows, has_rows_of};
 use self::tables::{NEAR_SHARE, Table};
 use super::Lowering;
 use super::exchange::DISTINCT_SHARE;

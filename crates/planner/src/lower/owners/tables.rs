@@ -13,8 +13,8 @@ use stepwise_graph::{NodeId, Value, VariableRef};
 use stepwise_program::{Action, MachineId, OwnerRouting, Place, REACH, Register, ShardRef};
 use stepwise_tensor::{DType, Tensor};
 
+use super::families::Family;
 use super::nest::Nest;
-use super::ownable::Family;
 use super::{Division, Member, Owned, Team};
 use crate::lower::Lowering;
 use crate::lower::exchange::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Lane, count, shards_of};

@@ -67,7 +67,7 @@ pub(super) fn place(
 
 /// For each unit, the task that it had in an earlier step's plan, unless too few had one that they may still use.
 fn earlier_tasks(flow: &Flow, room: &Room, problem: &Problem) -> Option<Vec<Option<usize>>> {
-    let of_nodes = flow.costs.earlier_tasks.of_nodes(flow);
+    let of_nodes = flow.costs.earlier_tasks.of_nodes(&flow.hashes());
     let of_unit = |unit: &problem::Unit| {
         let task = unit.jobs.iter().find_map(|&job| of_nodes[problem.jobs[job].node.index()])?;
         room.cluster.position(task).filter(|task| unit.tasks.binary_search(task).is_ok())
