@@ -15,3 +15,7 @@ One box cannot answer these, since its links cost nothing and its machines share
 
 4. Stalled machines set the main job's pace. Do fewer owners, which give those machines fewer frames, shorten a step?
 5. Why did `dlrm` end three epochs in 28 steps, with nothing in the log? What does it gain when long routes leave the shards' tasks?
+
+## A question for a third
+
+6. The slowest towers hid whatever the routes' move gains. With the dense layers taken out, so that compute machines need only one core, is the tables' chain shorter? Two parameter machines must still serve 50, or rows would cross in place of sums.
