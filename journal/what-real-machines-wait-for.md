@@ -19,3 +19,7 @@ One box cannot answer these, since its links cost nothing and its machines share
 ## A question for a third
 
 6. The slowest towers hid whatever the routes' move gains. With the dense layers taken out, so that compute machines need only one core, is the tables' chain shorter? Two parameter machines must still serve 50, or rows would cross in place of sums.
+
+## The last question
+
+7. On 60 machines with saves, where does the main job now stand against `1ba85748` and the hand-wired code, in turns, and what does `dlrm` make?

@@ -282,6 +282,22 @@ fn on_one_machine_the_holders_of_many_tables_route_their_ids() {
 }
 
 #[test]
+fn an_agent_routes_other_machines_ids_if_they_are_very_many() {
+    for (bags, is_on_agent, is_patched) in [(32, false, false), (320, true, false), (320, true, true)] {
+        let model = Model { bags: [bags, 100], shape: [1_000_000, 16], shards: 2, ..Model::LONG_BAGS };
+        let (model, mut rng) = (Model { is_copied: true, ..model }, Rng(0));
+        let mut planned = Planned::new(model.step(), cluster(4, 8, 2), Placer::Cost, &Costs::default());
+        let holder = planned.homes[0][0].machine;
+        let [router] = places_of(&planned.plan, "route ids")[..] else { panic!("it has several routers") };
+        assert_eq!((router.machine(), router == Place::Agent(holder)), (holder, is_on_agent));
+        assert!(places_of(&planned.plan, "combine bags").iter().all(|it| matches!(it, Place::Task(_))));
+        assert!(!is_patched || planned.lose(&[holder.0]).is_some());
+        let requests = Vec::from_iter((0..3).map(|_| (0, model.feeds(&planned.step, &mut rng))));
+        Pipeline::new(&planned.step, &[planned.plan], &planned.homes).run(&requests, 3, Vec::new(), &mut rng);
+    }
+}
+
+#[test]
 fn bags_in_parts_and_in_sixteen_bits_equal_the_serial_run_even_after_a_patch() {
     let mut patches = 0;
     for seed in seeds(200) {
