@@ -91,7 +91,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [One search, once the costs were right](one-search.md)
 - [Why one search lost to the hand, and what mended most of it](linear-clustering.md)
 - [Routing on tasks, for the user with one box](routing-on-tasks.md)
-- [Bags and many tables](bags-and-many-tables.md), [a production-size ranker on slow links](a-ranker-on-slow-links.md), [sums in waves](sums-in-waves.md), and [a fair PyTorch to compare with](a-fair-pytorch.md)
+- [Bags and many tables](bags-and-many-tables.md), [a production-size ranker on slow links](a-ranker-on-slow-links.md), [sums in waves](sums-in-waves.md), [what real machines wait for](what-real-machines-wait-for.md), and [a fair PyTorch to compare with](a-fair-pytorch.md)
 - [The cores that wait for the slowest replica](idle-cores.md), and [where a ranker's step goes on 32 cores](rankers-on-32-cores.md)
 - [Measuring costs, and planning again](measuring-costs.md)
 - [A thousand machines](a-thousand-machines.md)
