@@ -5,6 +5,7 @@
 //!
 //! A large write can be staged, undone and folded a slice at a time, and every version stays readable between slices.
 
+mod bitmap;
 mod changes;
 #[cfg(test)]
 mod compaction_tests;
@@ -36,7 +37,7 @@ use stepwise_protocol::step::Watermark;
 use stepwise_tensor::account::Reservation;
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
-pub use self::changes::Bitmap;
+pub use self::bitmap::Bitmap;
 use self::changes::Changes;
 pub use self::marks::Marks;
 use self::past::{Overwritten, SpareRoom, Wanted};

@@ -8,7 +8,8 @@ use stepwise_protocol::Version;
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 use super::Shard;
-use super::changes::{Bitmap, Changes};
+use super::bitmap::Bitmap;
+use super::changes::Changes;
 
 /// The marks on some consecutive rows.
 #[derive(Clone)]

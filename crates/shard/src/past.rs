@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use stepwise_tensor::{DType, Result, Tensor, for_each_cold_row, prefetch_output, with_row_bytes};
 
-use super::changes::Bitmap;
+use super::bitmap::Bitmap;
 
 /// What one update replaced.
 pub(super) enum Overwritten {

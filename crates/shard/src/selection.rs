@@ -9,7 +9,7 @@ use std::ops::Range;
 use stepwise_protocol::control::{Compaction, SaveOrder};
 use stepwise_protocol::{Rewrite, Version};
 
-use super::changes::Bitmap;
+use super::bitmap::Bitmap;
 
 /// Compaction goes round a shard in at most about this many of the saves that compact at all. That bounds a checkpoint's layers.
 pub const COMPACTION_CYCLE: usize = 512;

@@ -12,7 +12,7 @@ use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Ticket, Version};
 use stepwise_tensor::{DType, Result, Tensor, prefetch, prefetch_end};
 
-use super::changes::Bitmap;
+use super::bitmap::Bitmap;
 use super::growth::Growth;
 use super::past::{Overwritten, Wanted, copy_row};
 

@@ -10,7 +10,7 @@ use stepwise_protocol::{Rows, Version};
 use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, ensure, sum};
 
 use super::Shard;
-use super::changes::Bitmap;
+use super::bitmap::Bitmap;
 use super::inputs::expect;
 use super::past::Overwritten;
 

@@ -7,7 +7,7 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{StreamId, Version};
 use stepwise_tensor::{Result, Tensor};
 
-use super::changes::Bitmap;
+use super::bitmap::Bitmap;
 use super::{Shard, past};
 
 /// The rows that one stream's receiver lacks.
