@@ -63,8 +63,44 @@ With checksums, at load 70 and on like tables, three runs took these times. They
 | `load` | 0.41, 0.39, 0.21 | 2.32, 2.13, 2.74 |
 | `check` | 0.27, 0.27, 0.30 | 0.84, 1.27, 1.36 |
 
+## The time to make a night's delta
+
+At first each save compacted at least 1/128 of a changed shard, so after an hour two checkpoints shared no part. [Compaction then followed the bytes that saves wrote](saves-that-follow-the-changes.md).
+That still rewrote the whole table under a job that kept changing the same 20,000 rows.
+
+| Option | Verdict |
+|---|---|
+| Keep the ids of the rows saved since each named checkpoint, and checksums for blocks of a part | Our first plan. It needs a new format and a new kind of file, and the ids still grow with the number of saves. Not built |
+| Compare hashes of blocks | The changes over one round of compaction are as large as the table, so even their ids follow the table. Not built |
+| Shards report how many distinct rows have changed, and merge only when that pays | Would spare the cost in the second table below. It needs a field in the log. Not built |
+| **Merge first, and compact only if the merged layer is large** | The merge is how the leader learns the number of distinct rows. No format or message changed, and nor did the delta's own code |
+
+A layer is now small below 1/32 of its variable, where it was 1/256. With rows of 128 bytes, that is where there is a changed row for each page of the disk, so the old values cost most of the table anyway.
+A merge of a sixteenth of 1.2 TB would take minutes, so large workspaces keep the smaller share. Three rules came with it:
+
+- The larger the merged layer, the more saves pass before it is written again: from 16 to 256. Otherwise tiny saves would each pay eight times as much for merges.
+- A merge stops at a kept checkpoint, so that last night's rows are not in tonight's layer. It does not if the layers under it are tiny, or many short loops would never merge.
+- The save after a large merge compacts for it, through the order's `least_compaction_bytes`.
+
+A table of 1 GB had 400 saves, each of 10,000 of the same 20,000 rows. `20dac9c3` and the new code took turns, on 3 cores of a busy box. Each delta was made twice, and the second found the page cache warm.
+
+| | Before | After |
+|---|---|---|
+| MB that the saves wrote | 1,042, 1,018, 1,023 | 574, 572, 572 |
+| MB that the delta asked for | 1,015, 993, 988 | 36, 28, 28 |
+| Its seconds, the first time | 0.63, 0.94, 0.94 | 0.25, 0.17, 0.20 |
+| The second | 0.48, 0.51, 0.55 | 0.09, 0.08, 0.08 |
+
+It costs something where rows do not repeat, since they are written a second time before the leader knows that. Saves are also less even. These are from 200 saves of a table of 400,000 rows, in one run each.
+
+| Ids in each save | Bytes written for each byte changed, before | After | The largest save's share of the table, before | After |
+|---|---|---|---|---|
+| 4,000, uniform | 1.91 | 2.50 | 2.0% | 8.3% |
+| 400, uniform | 3.03 | 3.09 | 1.3% | 5.6% |
+| 8,000, log-uniform | 1.91 | 2.12 | 2.2% | 6.9% |
+| 800, log-uniform | 2.58 | 2.44 | 1.4% | 4.2% |
+
 ## What is missed
 
-**The time to make a real night's delta follows the table.** Each save compacts at least 1/128 of a changed shard, so after an hour the two checkpoints share no part, and both are read in full. The wrong guess
-was that compaction follows the changes. To do better takes two changes to the store: keeping the ids of the rows saved since each named checkpoint, and checksums for blocks of a part, so that
-scattered rows can be shipped without reading the rest. A delta's size, and the time to apply it, follow the changes as it is.
+A delta that goes back still reads the table: 0.08 s at 100 MB and 0.47 s at 1 GB. So can one in which rows round to what they were. Both need old rows that have been checked, and so checksums for blocks of a part, in a new format.
+In a bucket, rows within 1 MiB of each other are fetched together, which was not timed.
