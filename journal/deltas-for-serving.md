@@ -104,3 +104,6 @@ It costs something where rows do not repeat, since they are written a second tim
 
 A delta that goes back still reads the table: 0.08 s at 100 MB and 0.47 s at 1 GB. So can one in which rows round to what they were. Both need old rows that have been checked, and so checksums for blocks of a part, in a new format.
 In a bucket, rows within 1 MiB of each other are fetched together, which was not timed.
+
+**The change was removed again.** It is in the commit "Merge saves of the same rows instead of compacting for them". With it, [a pinned fault test fails](bugs/step_behind_its_sessions_failing_step_ends_late.md), for a cause that
+it only uncovers and that we have not fixed. And what its larger saves cost a training job was not timed. It should come back once both are settled.

@@ -67,7 +67,7 @@ pub struct Settings {
     pub chores_at_once: usize,
     /// A save of a shard that has changed rewrites at least this much of it, so a small shard is always saved whole.
     pub least_compaction_bytes: u64,
-    /// Saves that write less than one part in this many of a variable put compaction off, until that much of it has changed.
+    /// Saves that write less than one part in this many of a variable put compaction off, until their changes add up to that much.
     pub small_layer_divisor: u64,
     /// What a task writes in the first stage of a full save. Later stages grow with the store's speed.
     pub first_stage_bytes: u64,
@@ -102,7 +102,7 @@ impl Default for Settings {
             most_tombstones: 128,
             chores_at_once: 192,
             least_compaction_bytes: 16 << 10,
-            small_layer_divisor: 32,
+            small_layer_divisor: 256,
             first_stage_bytes: 256 << 20,
             window: Duration::from_millis(500),
             window_steps: 16,

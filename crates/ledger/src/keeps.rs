@@ -64,7 +64,7 @@ impl Keeps {
     }
 
     /// Every checkpoint that is kept for any reason, perhaps more than once.
-    pub fn checkpoints(&self) -> impl Iterator<Item = Serial> {
+    pub(crate) fn checkpoints(&self) -> impl Iterator<Item = Serial> {
         self.names.values().map(|named| named.checkpoint).chain(self.loop_ends.iter().copied())
     }
 }

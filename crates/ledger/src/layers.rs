@@ -4,7 +4,7 @@
 //! means that it holds everything that is needed for them. An older part is dead once all of its span has been
 //! rewritten. Compaction, full saves and the repair of damaged parts are all done by choosing what to rewrite.
 //!
-//! Saves that change little rewrite nothing. Every so often one holds all their rows again, and its layer takes the place of theirs.
+//! Saves that change very little rewrite nothing. Every so often one holds all their rows again, and its layer takes the place of theirs.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proptest::prelude::*;
+use stepwise_ledger::compaction::Upkeep;
 use stepwise_ledger::layers::{Layer, Layers};
 use stepwise_ledger::manifest::Serial;
 use stepwise_protocol::control::Compaction;
@@ -17,9 +18,6 @@ struct Saved {
     rows: usize,
     width: usize,
     layers: Layers,
-    /// A layer of less than one part in this many is small. It begins as in the largest workspaces.
-    divisor: u64,
-    kept: Vec<Serial>,
     /// Each part's rows, and the first element of each.
     store: BTreeMap<String, Vec<(usize, i64)>>,
 }
@@ -29,27 +27,7 @@ impl Saved {
         let value = Tensor::zeros(DType::I64, &[rows, width]).unwrap();
         let written = Bitmap::new(rows, value.row_bytes());
         let shard = Shard::loaded(0, value, Version::default(), written);
-        let (layers, kept, store) = Default::default();
-        Self { shard, rows, width, layers, divisor: 256, kept, store }
-    }
-
-    /// With every row saved, in a workspace of ordinary size.
-    fn full(rows: usize) -> Self {
-        let mut saved = Self { divisor: 32, ..Self::new(rows, 16) };
-        saved.step_and_save(&Vec::from_iter(0..rows as i64));
-        saved.step_and_save(&[0]);
-        saved
-    }
-
-    /// Keeps the checkpoint, and then saves so many times. Each changes 100 of the `busy` rows. Gives the bytes that are not shared.
-    fn night(&mut self, busy: &[i64], saves: usize) -> u64 {
-        let old = self.layers.clone();
-        self.kept.extend(old.iter().last().map(|newest| newest.serial));
-        busy.chunks(100).cycle().take(saves).for_each(|ids| _ = self.step_and_save(ids));
-        self.restore();
-        let [old, new] = [&old, &self.layers].map(|layers| layers.composition(0..self.rows).parts);
-        let unshared = old.iter().chain(&new).filter(|part| old.contains(part) != new.contains(part));
-        unshared.map(|part| part.bytes).sum()
+        Self { shard, rows, width, layers: Layers::default(), store: BTreeMap::new() }
     }
 
     /// Adds one to these rows and saves. Gives the bytes written.
@@ -63,19 +41,17 @@ impl Saved {
 
         let oldest_first =
             self.layers.composition(0..self.rows).ranges.into_iter().map(|(_, range)| range).collect();
-        let size = self.shard.value().bytes().len() as u64;
-        let stored = self.layers.iter().map(|layer| layer.bytes()).sum::<u64>().min(size);
-        let upkeep = self.layers.upkeep(size, stored / self.divisor, Version::default(), &self.kept);
-        let order = SaveOrder {
-            folder: version.ticket.to_string(),
-            since,
-            oldest_first,
-            compaction: if upkeep.compacts { Compaction::Always } else { Compaction::Deferred },
-            anchor: upkeep.anchor.unwrap_or(since),
-            merges: upkeep.merges,
-            least_compaction_bytes: upkeep.owed_bytes(&(0..self.rows)),
-            ..SaveOrder::default()
-        };
+        let stored = self
+            .layers
+            .iter()
+            .map(|layer| layer.bytes())
+            .sum::<u64>()
+            .min(self.shard.value().bytes().len() as u64);
+        let Upkeep { compacts, anchor, merges } = self.layers.upkeep(stored / 256, Version::default());
+        let compaction = if compacts { Compaction::Always } else { Compaction::Deferred };
+        let (folder, anchor) = (version.ticket.to_string(), anchor.unwrap_or(since));
+        let order =
+            SaveOrder { folder, since, oldest_first, compaction, anchor, merges, ..SaveOrder::default() };
         let selection = self.shard.begin_save(version, &order).unwrap();
         let mut parts = Vec::new();
         for run in selection.runs() {
@@ -95,7 +71,7 @@ impl Saved {
         }
         let bytes = parts.iter().map(|part| part.bytes).sum();
         let layer = Layer {
-            serial: Serial { count: version.ticket.0, ..Serial::default() },
+            serial: Serial::default(),
             rewritten: selection.rewritten().to_vec(),
             parts,
             since: Some(selection.since()),
@@ -149,38 +125,6 @@ fn what_small_saves_write_follows_their_changes_and_not_the_shard() {
         let written: u64 = (0..100).map(|turn| saved.step_and_save(&[turn * 199])).sum();
         assert!(written < 6 * 100 * 9 * 8, "{rows}: {written}");
         assert!(saved.restore().1 < 25);
-    }
-}
-
-#[test]
-fn what_two_nights_do_not_share_follows_the_rows_that_changed_and_not_the_saves_or_the_shard() {
-    for (rows, saves) in [(40_000, 100), (40_000, 2000), (400_000, 2000)] {
-        let mut saved = Saved::full(rows);
-        let earlier = Vec::from_iter((1..rows as i64).step_by(200));
-        saved.night(&earlier, earlier.len() / 100);
-        let unshared = saved.night(&Vec::from_iter((0..rows as i64).step_by(rows / 500)), saves);
-        assert!(unshared <= 6 * 500 * 17 * 8, "{rows}, {saves}: {unshared}");
-    }
-}
-
-#[test]
-fn compaction_that_was_put_off_is_made_up_for() {
-    const ROWS: usize = 1 << 14;
-    for (changed, saves_a_night) in [(10, 3000), (100, 3000), (400, 3000), (1, 1), (100, 1), (100, 7)] {
-        let (mut saved, size, mut written) = (Saved::full(ROWS), (ROWS * 16 * 8) as u64, 0);
-        let mut scattered = (0u64..).map(|turn| (turn.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 50) as i64);
-        for turn in 1..=1000 {
-            let bytes = saved.step_and_save(&scattered.by_ref().take(changed).collect::<Vec<_>>());
-            assert!(bytes <= size / 8 && saved.layers.len() <= 600, "{changed}: wrote {bytes}");
-            written += bytes;
-            let newest = saved.layers.iter().last().filter(|_| turn % saves_a_night == 0);
-            saved.kept.extend(newest.map(|layer| layer.serial));
-            // The first save's one part is read whole until compaction has gone all round it.
-            let oldest = saved.layers.iter().next().filter(|layer| layer.serial.count == 1);
-            let most = size * 9 / 4 + oldest.map_or(0, |layer| layer.bytes());
-            assert!(turn % 50 != 0 || saved.restore().0 <= most, "{changed}: {:?}", saved.restore());
-        }
-        assert!(written <= 1000 * (4 * (changed * 17 * 8) as u64 + size / 8192), "{changed}: {written}");
     }
 }
 

@@ -18,11 +18,6 @@ use stepwise_shard::COMPACTION_SLICES;
 use super::chore_batches::ShardChore;
 use crate::settings::Settings;
 
-/// One small layer of each of a workspace's variables comes to at most this much. A merge writes about twice that at most.
-const SMALL_LAYERS_BYTES: u64 = 2 << 30;
-/// A layer of less than one part in this many of its variable is small in any workspace, or a checkpoint would have thousands.
-const MOST_SMALL_LAYER_DIVISOR: u64 = 256;
-
 /// Which rows a save must rewrite, besides those of damaged parts.
 #[derive(Clone, Copy, Debug)]
 pub enum Demand {
@@ -62,7 +57,6 @@ impl Orders<'_> {
         let slots = self.settings.chores_at_once;
         let slot_bytes =
             if saved_shards > slots { machine_bytes.values().sum::<u64>() / slots as u64 } else { 0 };
-        let divisor = self.small_layer_divisor();
         for (&variable, &version) in &cut.versions {
             let entry = &self.metadata.catalog[&variable];
             let has_changed = version != entry.saved;
@@ -72,7 +66,7 @@ impl Orders<'_> {
                 let (sharding, is_damaged) =
                     (entry.sharding(), |part: &Part| self.damaged.contains_key(&part.path));
                 let compositions = layers.composition(0..sharding.rows).by_shard(&sharding, is_damaged);
-                (self.upkeep(layers, entry, has_changed, divisor), compositions.into_iter())
+                (self.upkeep(layers, entry, has_changed), compositions.into_iter())
             });
             for (index, home) in entry.shards() {
                 let shard = ShardId { variable, index };
@@ -89,7 +83,7 @@ impl Orders<'_> {
                     ..self.order(
                         shard,
                         entry,
-                        upkeep,
+                        *upkeep,
                         compositions.next().expect("each shard has one"),
                         heaviest,
                     )
@@ -112,22 +106,14 @@ impl Orders<'_> {
         !self.damaged.is_empty() || !matches!(self.demand, Demand::Nothing)
     }
 
-    /// All of a workspace's variables may merge in one save, so in a large one a smaller share of each counts as small.
-    fn small_layer_divisor(&self) -> u64 {
-        let bytes: u64 = self.metadata.catalog.values().map(|entry| entry.declaration.bytes()).sum();
-        (bytes / SMALL_LAYERS_BYTES).min(MOST_SMALL_LAYER_DIVISOR).max(self.settings.small_layer_divisor)
-    }
-
     /// Rule: layers are merged only by a save that every shard of the variable takes part in.
-    fn upkeep(&self, layers: &Layers, entry: &Entry, has_changed: bool, divisor: u64) -> Upkeep {
+    fn upkeep(&self, layers: &Layers, entry: &Entry, has_changed: bool) -> Upkeep {
         let stored = entry.declaration.bytes().min(layers.iter().map(|layer| layer.bytes()).sum());
         let always_rewritten = self.settings.least_compaction_bytes * entry.homes.len() as u64;
-        let small_bytes = Some(stored / divisor).filter(|&bytes| bytes > always_rewritten);
-        let kept = Vec::from_iter(self.metadata.keeps.checkpoints());
-        let mut upkeep =
-            layers.upkeep(entry.declaration.bytes(), small_bytes.unwrap_or(0), entry.loaded, &kept);
-        upkeep.merges &= has_changed;
-        upkeep
+        let small_bytes =
+            Some(stored / self.settings.small_layer_divisor).filter(|&bytes| bytes > always_rewritten);
+        let upkeep = layers.upkeep(small_bytes.unwrap_or(0), entry.loaded);
+        Upkeep { merges: upkeep.merges && has_changed, ..upkeep }
     }
 
     /// The shard's `composition` has only its damaged parts.
@@ -135,13 +121,12 @@ impl Orders<'_> {
         &self,
         shard: ShardId,
         entry: &Entry,
-        upkeep: &Upkeep,
+        upkeep: Upkeep,
         composition: Composition,
         heaviest_task_bytes: u64,
     ) -> SaveOrder {
         let rows = entry.sharding().range(shard.index);
         let layer_count = saved(self.metadata, shard.variable).map_or(0, |saved| saved.layers.len());
-        let owed_bytes = upkeep.owed_bytes(&rows);
         // Rows leave these sets as they are found to need rewriting, and to need it densely.
         let (mut spared, mut may_be_sparse) = (RangeSet::of(rows.clone()), RangeSet::of(rows.clone()));
         for part in &composition.parts {
@@ -194,13 +179,13 @@ impl Orders<'_> {
             oldest_first,
             compaction: match upkeep.compacts {
                 // A shard that never changes would otherwise keep old layers alive, and so all those above them.
-                true if layer_count >= COMPACTION_SLICES || owed_bytes > 0 => Compaction::Always,
+                true if layer_count >= COMPACTION_SLICES => Compaction::Always,
                 true => Compaction::IfChanged,
                 false => Compaction::Deferred,
             },
             anchor: upkeep.anchor.unwrap_or(entry.saved),
             merges: upkeep.merges,
-            least_compaction_bytes: self.settings.least_compaction_bytes.max(owed_bytes),
+            least_compaction_bytes: self.settings.least_compaction_bytes,
             share_of_machine: 1.0,
             other_turns: 0,
         }
