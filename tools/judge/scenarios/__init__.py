@@ -5,6 +5,7 @@ Each starts its own cluster. In most, `chains` and any other workloads of the ru
 
 from . import (
     aborts,
+    busy_rows,
     catalog,
     cores,
     datasets,
@@ -28,6 +29,7 @@ from . import (
 
 MODULES = (
     aborts,
+    busy_rows,
     catalog,
     cores,
     datasets,
