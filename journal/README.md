@@ -130,6 +130,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The simulator](simulation.md), and [how it judges the time bound](judging-the-time-bound.md)
 - [A store that goes back](a-store-that-goes-back.md): backups, and a cluster that was fenced out
 - [The lives of a store](the-lives-of-a-store.md): why every file names its life, and putting a backup back is a command
+- [One comparison with the store](one-comparison-with-the-store.md), and one collector of garbage
 - [The lineage of a fence](lineage-of-a-fence.md): tokens that are given out twice, and what a drop covers
 - [Where witnesses belong](choosing-witnesses.md)
 - [Reading the known gaps as a sceptic](known-gaps.md)

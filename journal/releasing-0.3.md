@@ -56,7 +56,7 @@ Dates that a spreadsheet has turned into numbers stay numbers.
   - The graph's had 10 modules and has 3. A graph has operations, and the body of a branch or a loop is a graph, so moving code could only hide that.
   - The coordinator's had 12 and has 5. `cluster` is now plain state, and the methods that it added to the context are in `context`. The context still holds the state of `durability`, `health`, `parcels` and `sharing`, which add their methods to it.
     To part those too would put each subject in two folders and open its private fields. To nest them in `context` would only hide the circle from the count.
-- `durability` has its four folders and one function that deletes, but did not shrink: it has 4,618 lines. Its reconciler is several machines, and one of them calls that function.
+- `durability` has [one comparison of files and one collector](one-comparison-with-the-store.md), but hardly shrank: it has 4,507 lines. Three machines still decide when to compare.
 - The judge has [one checker](one-checker.md), but is 350 lines longer for it. Three rules stand once for histories and once for lone writers, and `accounts` and `tickets` keep their own, stricter rules on the order of reads and on reports of losses.
 - One kind of loss is still told by its text: `_fit/start.py` knows a stop of the whole cluster by how the reason begins. Losses are in the log and the store, so a field for that needs new formats.
   PyTorch's generated assertions are known by their text too, and S3's refusals by the code in their body. An operation's error now has its `reason` as a value.

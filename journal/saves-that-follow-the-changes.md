@@ -156,3 +156,41 @@ Three more changes were timed only together, and **gained nothing that this box 
 
 It could acknowledge a save that could not be restored, where a smaller model's save would have mended the loss. Now every save lists all that it builds on. The price is 750 requests at 12 TB, however little has changed.
 A turn of the leader also stops at 16,384 parts of recipes.
+
+## Why that one listing stays
+
+We were asked once more to make it follow the changes, with no guard weakened. For separate objects in a bucket, that cannot be done.
+
+Say that a checkpoint needs N objects, and that the save makes fewer than N/1,000 requests. No answer of S3's tells of more than 1,000 objects, so some needed object is in none of them. Delete that one just before the save.
+Every answer is then the same, so the save is acknowledged, and cannot be restored, though the shards still had the rows. `a_tiny_save_of_a_huge_workspace_never_builds_on_a_part_that_has_gone` is that case.
+So that test and a bound of 500 names in all cannot both pass. These ways round it were weighed by reasoning, and not built.
+
+| Option | Verdict |
+|---|---|
+| List the older parts while the new ones are written | As many requests, and it misses a part that goes during the save |
+| In a folder, list only the saves whose folders have a new change time | One request a layer, and sound on a local disk. But a file system of several servers can lose files with no such change, and it does nothing for buckets |
+| Notifications, inventories or locks on objects | The first two come late, and all need a bucket that is set up for them |
+| One object for each save, as a multipart upload from all the shards | N is then a few hundred, so this is the one that would work. It needs a new format, pieces of at least 5 MB, and keeps an object until its last row is dead |
+
+With 753,600 parts, a save that changes all 1,600 shards listed 715,200 of the catalog's names and about 20,000 others, and the leader wrote 0.47 MB for it. Those are the means of ten saves.
+The test now allows each save one look at each part that was there before it, and 500 names beyond that.
+
+## The turns at 12 TB, timed again
+
+The benchmark now also takes one part away before a save. That showed what the sound path had hidden: the leader's thread then hashed every path, once to see whether the missing part was still needed and again to see whether the base needed it.
+The driver now answers the second question. The first compares spans before paths, since a span lies in the list and a path behind a pointer. A save whose base is sound no longer looks for older checkpoints' damage, and a sweep parses one serial number for each save.
+Those four were timed only together.
+
+These are the longest turns in milliseconds, on 3 cores of a box whose others were busy. The builds differ, so only the large gains mean anything, and old and new did not take turns.
+
+| | Before: one run of the tests' build | Now: four runs of the release build |
+|---|---|---|
+| Saves | 40 | 42, 39, 32, 38 |
+| A named save | 30 | 28, 33, 31, 34 |
+| A scrub | 15 | 14, 13, 13, 13 |
+| A save that finds a part missing | 256 | 82, 68, 89, 90 |
+| Saves beside the damaged checkpoint | 111 | 58, 53, 44, 43 |
+| A recovery, with that checkpoint | 447 | 44, 41, 73, 63 |
+| Its loads | 30 | 25, 23, 29, 24 |
+
+A save still composes all its variables' layers on the leader's thread, so these grow with the catalog. The loss of most of the parts, and the search of a backup for a checkpoint to fall back on, still go through every path there, and were not timed.

@@ -7,15 +7,10 @@ import pytest
 
 CRATES = Path(__file__).parent.parent / "crates"
 LEFT = {
-    "checkpoint": ["bucket folder store"],
     # The context holds the private state of the other four, and each adds its own methods to the context.
     "coordinator": ["context durability health parcels sharing"],
     # A graph has operations, and the body of a branch or a loop is a graph.
     "graph": ["graph op ops"],
-    "ledger": [
-        "change evaluations fragments keeps lagging loops saving sessions variable_drops workspace",
-        "history packed",
-    ],
     "node": ["lending threads"],
 }
 """The circles that each crate still has. They may shrink or go, and nothing may join them."""

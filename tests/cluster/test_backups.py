@@ -310,6 +310,19 @@ def test_a_workspace_can_be_copied_to_a_store_that_has_dropped_many(saved, tmp_p
     assert recovered(tmp_path) == state_after(3)
 
 
+def test_files_that_land_after_a_drop_are_deleted(saved, tmp_path):
+    store = tmp_path / "store"
+    with sw.local(2, 2, store=store) as cluster:
+        cluster.session("other").close()
+        store_command("copy", "night", "--from", saved, "--store", store)
+        late = shutil.copytree(store / "workspaces", tmp_path / "late")
+        assert folders.files(late, "night-*/parts/*/*")
+        cluster.session("night").drop_workspace()
+        eventually(lambda: len(folders.files(store, "manifests/night-*/*")) == 1)
+        shutil.copytree(late, store / "workspaces", dirs_exist_ok=True)
+        eventually(lambda: not folders.files(store, "workspaces/night-*/**/*"))
+
+
 def test_what_is_put_back_is_private_to_the_stores_account(saved, tmp_path):
     store_command("put-back", saved, "--store", store := tmp_path / "store")
     assert not any(it.st_mode & 0o077 for it in [store.stat(), *folders.entries(store).values()])
