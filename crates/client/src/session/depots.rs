@@ -1,6 +1,6 @@
 //! A session's links to agents' depots, and which depots it reaches only by way of the leader.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stepwise_protocol::parcel::DepotRequest;
@@ -17,8 +17,10 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 const IDLE: Duration = Duration::from_secs(20);
 /// The most links that a session has to one depot. Each can keep a thread busy at either end.
 const LINKS_A_DEPOT: usize = 4;
-/// A session that has this many links to depots opens no second one to any.
+/// A session that has this many links to depots opens a second one to any only in place of one that is idle.
 const ENOUGH_LINKS: usize = 8;
+/// A link counts as idle for that once it has had no parcel for this long.
+const SPARE_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 struct Link {
@@ -57,8 +59,7 @@ impl Depots {
         let idlest = own().min_by_key(|(_, link)| (!link.has_answered, link.parcels)).map(|(&id, _)| id);
         let wants_another = is_large
             && own().all(|(_, link)| link.has_answered && link.parcels > 0)
-            && own().count() < LINKS_A_DEPOT
-            && self.links.len() < ENOUGH_LINKS;
+            && own().count() < LINKS_A_DEPOT;
         if !self.has_reached_any && !self.unreachable.is_empty() {
             // A firewall is the likely cause, and each further depot would cost another wait.
             self.unreachable.entry(address.into()).or_insert(now);
@@ -70,7 +71,7 @@ impl Depots {
             return None;
         }
         let id = idlest.unwrap_or_else(|| self.open(now, address, out));
-        if idlest.is_some() && wants_another {
+        if idlest.is_some() && wants_another && self.make_room(now, out) {
             self.open(now, address, out);
         }
         self.link(id).parcels += 1;
@@ -120,6 +121,21 @@ impl Depots {
         out.extend(std::mem::take(&mut self.links).into_keys().map(Output::Close));
     }
 
+    /// Says whether a depot may have a further link. If need be, it closes an idle one that is not its depot's only one.
+    fn make_room(&mut self, now: Duration, out: &mut VecDeque<Output>) -> bool {
+        if self.links.len() < ENOUGH_LINKS {
+            return true;
+        }
+        let mut addresses = BTreeSet::new();
+        let spare = self.links.iter().find(|(_, it)| {
+            !addresses.insert(&it.address) && it.parcels == 0 && now >= it.heard_at + SPARE_AFTER
+        });
+        let Some((&id, _)) = spare else { return false };
+        self.links.remove(&id);
+        out.push_back(Output::Close(id));
+        true
+    }
+
     fn open(&mut self, now: Duration, address: &str, out: &mut VecDeque<Output>) -> LinkId {
         let id = LinkId(FIRST_LINK + self.opened);
         self.opened += 1;
@@ -133,5 +149,31 @@ impl Depots {
 
     fn link(&mut self, id: LinkId) -> &mut Link {
         self.links.get_mut(&id).expect("no parcel stays on a link that is closed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_links_to_other_depots_make_way_for_a_busy_ones() {
+        let (mut depots, mut out) = (Depots::default(), VecDeque::new());
+        for (second, address) in (0..).zip(["a", "b", "c", "a"]) {
+            let now = Duration::from_secs(second);
+            let mut assign = |_| {
+                let link = depots.assign(now, address, true, &mut out).unwrap();
+                for output in out.drain(..) {
+                    if let Output::AskDepot(id, _) = output {
+                        depots.note_answer(now, id);
+                    }
+                }
+                link
+            };
+            let used = Vec::from_iter((0..8).map(&mut assign));
+            assert_eq!(BTreeSet::from_iter(&used).len(), LINKS_A_DEPOT, "{address}");
+            used.into_iter().for_each(|link| depots.release(link));
+            assert!(depots.links.len() <= ENOUGH_LINKS + 1);
+        }
     }
 }
