@@ -1,7 +1,7 @@
 //! Holds back a task's bulk transfers while steps suffer from them: the pieces of a new copy, and the reads of a scrub.
 //!
 //! Unlike a save, neither has a time by which it should end. So they go at full speed, and rest whenever steps have lost more than
-//! their share of time. Each rest shows how steps go without them, so steps that are slow for another reason soon hold nothing back.
+//! their share of time. A long rest shows how steps go without them, so steps that are slow for another reason soon hold nothing back.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -10,8 +10,10 @@ use stepwise_protocol::coverage::Probe;
 
 /// The share of their rate that steps may lose to new copies and scrubs.
 const TOLERATED_LOSS: f64 = 0.2;
-/// Those rest for at least this long at a time, which is enough to see how steps then go.
-const LEAST_REST: Duration = Duration::from_millis(500);
+/// Those rest for at least this long at a time.
+const LEAST_REST: Duration = Duration::from_millis(25);
+/// Steps end in bursts, so quick ones may make up for slow ones during one transfer, by up to this much.
+const MOST_CREDIT: Duration = Duration::from_millis(100);
 /// A transfer is taken to use the link for this long after it has begun.
 const LINGER: Duration = Duration::from_millis(200);
 /// The usual time between steps is an average over about this many.
@@ -54,13 +56,13 @@ impl<T> Throttle<T> {
         if self.in_use_until <= began {
             let kept = 1.0 - 1.0 / USUAL_STEPS;
             self.usual = (kept * seconds + gap, kept * steps + 1.0);
+            self.debt = (self.debt - TOLERATED_LOSS * gap).max(0.0);
             return;
         }
-        // Steps end in bursts, so a few quick ones may make up for a slow one.
-        let least_debt = TOLERATED_LOSS * LEAST_REST.as_secs_f64();
-        self.debt = (self.debt + (1.0 - TOLERATED_LOSS) * gap - usual).max(-least_debt);
-        if self.debt >= least_debt {
-            self.rest_ends = now + Duration::from_secs_f64(std::mem::take(&mut self.debt) / TOLERATED_LOSS);
+        self.debt = (self.debt + (1.0 - TOLERATED_LOSS) * gap - usual).max(-MOST_CREDIT.as_secs_f64());
+        let rest = Duration::from_secs_f64(self.debt.max(0.0) / TOLERATED_LOSS);
+        if rest >= LEAST_REST {
+            self.rest_ends = now + rest;
         }
     }
 
@@ -89,11 +91,16 @@ mod tests {
     /// The megabytes and the steps a second in the last minute of three. From the tenth second on, pieces of 2 MB go one at a
     /// time over a link of 200 MB/s. `step_millis` says how long a step takes while a piece is on the link, and while none is.
     fn copy_beside_steps(step_millis: impl Fn(bool) -> f64) -> (f64, f64) {
+        copy_during(120_000..180_000, step_millis)
+    }
+
+    /// The same for any milliseconds.
+    fn copy_during(counted: std::ops::Range<u32>, step_millis: impl Fn(bool) -> f64) -> (f64, f64) {
         let began = Instant::now();
         let (mut throttle, mut link_free_at) = (Throttle::new(began), 10_000);
         let (mut progress, mut pieces, mut steps) = (0.0, 0, 0);
-        for millis in 0..180_000 {
-            let (now, is_counted) = (began + MILLISECOND * millis, u32::from(millis >= 120_000));
+        for millis in 0..counted.end {
+            let (now, is_counted) = (began + MILLISECOND * millis, u32::from(millis >= counted.start));
             if millis == link_free_at {
                 throttle.push(());
             }
@@ -108,7 +115,8 @@ mod tests {
                 throttle.note_step_ended(now);
             }
         }
-        (f64::from(pieces) * 2.0 / 60.0, f64::from(steps) / 60.0)
+        let seconds = counted.len() as f64 / 1e3;
+        (f64::from(pieces) * 2.0 / seconds, f64::from(steps) / seconds)
     }
 
     #[test]
@@ -121,6 +129,12 @@ mod tests {
     #[test]
     fn a_copy_is_not_held_back_for_long_by_steps_that_are_slow_without_it() {
         assert_eq!(copy_beside_steps(|_| 40.0).0, 200.0);
+    }
+
+    #[test]
+    fn steps_keep_their_share_from_the_start_of_a_copy() {
+        let (megabytes, steps) = copy_during(10_000..10_500, |is_busy| if is_busy { 30.0 } else { 20.0 });
+        assert!(megabytes > 100.0 && steps > 0.75 * 50.0, "{megabytes} MB/s, {steps} steps/s");
     }
 
     #[test]
