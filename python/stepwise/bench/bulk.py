@@ -12,7 +12,7 @@ import socket
 import tempfile
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import replace
@@ -43,7 +43,7 @@ RateDuring = Callable[[Callable[[], object]], float]
 
 
 def bulk(options: Options) -> dict[str, Any]:
-    """Reads, feeds, fetches, exports, moves, new copies, a recovery and a fork, beside the hardware."""
+    """Reads, feeds, fetches, exports, moves, copies, levelling, recovery and forks, beside the hardware."""
     options = options.with_size(4, 4, 8)
     with open_site(options) as site, tempfile.TemporaryDirectory(dir=options.data) as folder:
         figures = _Figures(benchmark=options.name)
@@ -59,6 +59,8 @@ def bulk(options: Options) -> dict[str, Any]:
         _second_copy(figures, session, table)
         if site.cluster and "://" not in site.cluster.store:
             _from_the_store(figures, site.cluster, table, folder)
+    if options.connect is None:
+        figures.measure("levelling", lambda: _levelling_speed(options, table))
     return {**figures, "verified": None}
 
 
@@ -111,6 +113,32 @@ def _second_copy(figures: _Figures, session: sw.RemoteSession, like: sw.Variable
     session.compile(updates=variable.scatter_add([0], np.ones((1, *shape[1:]), np.float32))).run()
     size = _bytes_of(like) / len(like.homes)
     figures.measure("second_copy", lambda: size / _seconds(lambda: session.move("doubled")))
+
+
+def _levelling_speed(options: Options, like: sw.VariableInfo) -> float:
+    """Two parameter machines join two that have both copies of a table. It counts from their start."""
+    with (
+        tempfile.TemporaryDirectory(dir=options.data) as folder,
+        sw.local(2, 1, 3, options.masters, folder, tls=options.tls) as cluster,
+        cluster.session() as session,
+        ThreadPoolExecutor(2) as pool,
+    ):
+        table = sw.Graph(copies=2).variable("t", like.shape, init=1.0, shards=8)
+        session.compile(updates=table.scatter_add([0], np.ones((1, *like.shape[1:]), np.float32))).run()
+        # A cluster that has only just started does not level yet.
+        time.sleep(2 * SPELL_SECONDS)
+
+        def is_level() -> bool:
+            (info,) = session.variables()
+            return set(Counter(itertools.chain(info.homes, *info.standbys)).values()) == {4}
+
+        began = time.monotonic()
+        added = [pool.submit(cluster.add_machine, parameter_tasks=1) for _ in range(2)]
+        while not is_level():
+            if time.monotonic() > began + 60 + _bytes_of(like) / 1e7:
+                raise TimeoutError(f"{[it.result().name for it in added]} have not got their shares")
+            time.sleep(0.01)
+        return _bytes_of(like) / (time.monotonic() - began)
 
 
 def _from_the_store(figures: _Figures, cluster: sw.LocalCluster, like: sw.VariableInfo, folder: str) -> None:

@@ -25,8 +25,10 @@ const ARRIVALS_AWAITED: Duration = Duration::from_secs(3);
 const RETURN_AWAITED: Duration = Duration::from_secs(6);
 /// How often a better place is sought for a shard that has all its copies, while none is found and no task arrives.
 const SEARCH_EVERY: Duration = Duration::from_secs(1);
-/// Shards are levelled once no parameter machine has arrived, and no shard has changed its holders, for this long. The time
-/// doubles with each round beyond the three that follow an arrival.
+/// Shards are levelled once no parameter machine has arrived for this long, so that machines which start together share a round.
+const LEVEL_AFTER_ARRIVAL: Duration = Duration::from_millis(200);
+/// Levelling also waits this long after a shard has changed its holders for another reason. The time doubles with each round beyond
+/// the three that follow an arrival.
 const LEVEL_AFTER: Duration = Duration::from_secs(3);
 /// The most times that it doubles.
 const MOST_DOUBLINGS: u32 = 7;
@@ -51,6 +53,8 @@ pub(super) struct Reconciler {
     rounds: (Duration, u32),
     /// The copies that are being made only to level the shards.
     levelling: BTreeSet<(ShardId, TaskId)>,
+    /// The tasks that levelling has sent copies to since the shards were last level.
+    newcomers: BTreeSet<TaskId>,
 }
 
 impl Shards {
@@ -60,10 +64,15 @@ impl Shards {
         let since = &mut self.reconciler.arrivals_since;
         *since = since.or(Some(cx.now)).filter(|_| !is_quiet);
         let is_awaiting = since.is_some_and(|since| cx.now - since < ARRIVALS_AWAITED * cx.slack().factor());
-        if !cx.members.assembled || is_awaiting || !self.streams.can_open(cx.now) {
+        if !cx.members.assembled || !self.streams.can_open(cx.now) {
             return;
         }
         let (mut streams, mut flawed) = self.survey(cx, delayed);
+        // Only the choice of a place gains by the wait, and a move has its place already.
+        if is_awaiting && (!flawed.is_empty() || streams.iter().any(|&(danger, ..)| danger < Danger::Slight))
+        {
+            return;
+        }
         // These cost the running steps a restart, and can wait.
         if !is_quiet || needs.has_harried_step {
             flawed.remove(&Danger::Slight);
@@ -234,18 +243,23 @@ impl Shards {
     fn level_shards(&mut self, cx: &mut Context, needs: &Needs) {
         let Reconciler { changed_at, level_at, rounds: (last_round, rounds), .. } = self.reconciler;
         let arrived_at = cx.now - cx.quiet_of_hosts();
-        let rounds = if arrived_at > last_round { 0 } else { rounds };
+        let rounds = if arrived_at >= last_round { 0 } else { rounds };
         let calm_since = changed_at.max(arrived_at).max(last_round);
         // Homes, standbys and bytes have a round each, with no rest between.
-        let rest = match rounds {
-            1..=2 if !self.reconciler.levelling.is_empty() => Duration::ZERO,
-            _ => LEVEL_AFTER * (cx.slack().factor() << rounds.saturating_sub(2).min(MOST_DOUBLINGS)),
+        let rest = LEVEL_AFTER * (cx.slack().factor() << rounds.saturating_sub(2).min(MOST_DOUBLINGS));
+        let is_own_change = !self.reconciler.levelling.is_empty();
+        let gathered_at = arrived_at + LEVEL_AFTER_ARRIVAL * cx.slack().factor();
+        let due = match rounds {
+            0..=2 if is_own_change => gathered_at,
+            0 if level_at >= Some(changed_at) => gathered_at,
+            0 => gathered_at.max(changed_at + rest),
+            _ => calm_since + rest,
         };
         let every = LEVEL_EVERY
             * (1 + cx.ledger.workspaces.len() * cx.members.by_connection.len() / PAIRS_A_LOOK) as u32;
         let is_known_level = level_at.is_some_and(|at| at > calm_since && cx.now - at < every);
         if is_known_level
-            || cx.now - calm_since < rest
+            || cx.now < due
             || needs.has_harried_step
             || needs.has_long_step
             || !self.moves.is_empty()
@@ -261,15 +275,16 @@ impl Shards {
             return;
         }
         let sites = Sites::new(cx, self.id);
-        let newcomers =
-            std::mem::take(&mut self.reconciler.levelling).into_iter().map(|(_, to)| to).collect();
-        let (hosts, groups) = (sites.hosts(&newcomers), sites.groups(false));
+        let Reconciler { levelling, newcomers, .. } = &mut self.reconciler;
+        newcomers.extend(std::mem::take(levelling).into_iter().map(|(_, to)| to));
+        let (hosts, groups) = (sites.hosts(newcomers), sites.groups(false));
         let work = 4 * (cx.ledger.machines.iter().map(|it| it.tasks.len()).sum::<usize>() + hosts.len())
             + self.states.by_copy.len();
         let transfers = level(hosts, &|one, other| sites.are_apart(one, other), &groups, &sites.groups(true));
         cx.upkeep.charge(work);
         if transfers.is_empty() {
             self.reconciler.level_at = Some(cx.now);
+            self.reconciler.newcomers.clear();
             return;
         }
         Probe::ShardsLevelled.hit();
@@ -285,6 +300,7 @@ impl Shards {
         self.reconciler.levelling = shifts.iter().map(|shift| (shift.shard, shift.to)).collect();
         self.reconciler.rounds = (cx.now, rounds + 1);
         self.shift(shifts);
+        self.copies.review_at = cx.now;
     }
 
     /// Gives up the copies that are only for levelling, unless their shards have since come to need them.

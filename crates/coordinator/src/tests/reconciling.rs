@@ -239,6 +239,22 @@ fn new_parameter_machines_become_level_with_the_others() {
 }
 
 #[test]
+fn they_are_level_within_half_a_second_of_the_last_arrival_however_they_are_spaced() {
+    for (ticks_apart, is_link_slow) in (0..12).chain([30]).flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, _) = trained(variable("v", 400, 8, 2));
+        world.pass(seconds(5));
+        add_machine(&mut world);
+        world.agents[3].passes = is_link_slow.then(Vec::new);
+        world.pass(TICK * ticks_apart);
+        add_machine(&mut world);
+        world.release_passes(3);
+        world.pass(seconds(1) / 2);
+        assert_eq!(held(&world), [(2, 2), (2, 2), (0, 0), (2, 2), (2, 2)], "{ticks_apart}");
+        assert!(passes(&world) <= 2 * 10, "eight copies had to move, and {} did", passes(&world) / 2);
+    }
+}
+
+#[test]
 fn they_relieve_machines_that_are_full_of_whole_variables_and_each_takes_its_state_along() {
     let mut world = World::new();
     let pair = |at| [variable(&format!("v{at}"), 100, 1, 1), variable(&format!("v{at}/state"), 100, 1, 1)];
