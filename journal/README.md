@@ -51,7 +51,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Making a new copy of a shard that is being trained](streaming-a-shard.md)
 - [Writing checkpoints past the page cache](checkpoint-writes.md)
 - [Saving 8 GB every 30 s without anyone noticing](saving-under-training.md)
-- [Restoring from a small store](restoring-from-a-small-store.md)
+- [Restoring from a small store](restoring-from-a-small-store.md), and [keeping workspaces apart at a slow one](workspaces-apart-at-the-store.md)
 - [Checkpoints as layers, and a store that has to prove itself](checkpoints-as-layers.md)
 - [Saves that follow the changes, and not the model](saves-that-follow-the-changes.md)
 - [Warm starts, and arrays that are too large for the leader](warm-starts.md)
