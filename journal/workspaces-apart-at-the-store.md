@@ -22,8 +22,9 @@ Spilled tensors were there already, for large writes and old rows. No reader kno
 
 ## Figures
 
-Eleven workspaces of 4 MiB shared a task of 256 MiB, behind a relay to S3 (`tests/cluster/test_silent_parts.py`). With 11 s over each part, all had recovered within 14 s. A fourth used to take 26 s.
-`intake.rs` went from 263 lines to 160, without its tests.
+Eleven workspaces of 4 MiB shared a task of 256 MiB, behind a relay to S3 (`tests/cluster/test_silent_parts.py`). With 11 s over each part, all had recovered within 14 s. Beside ten whose writes were silent, the last one's save used to fail, and no longer does.
+Our first two tests of reads passed on the old code too, if slowly, so one that counts the requests took their place.
+`intake.rs` went from 262 lines to 158, without its tests.
 
 ## What it costs
 

@@ -12,4 +12,4 @@ Large writes have no tries either, so three workspaces whose writes are silent c
 
 **Fix.** A workspace that has waited 2 s [goes on by itself](../workspaces-apart-at-the-store.md), and no failure is shared. There are no tries any more.
 
-**Test.** `test_parts_that_are_silent_in_their_middles_fail_only_their_own_workspaces` and `test_silent_writes_do_not_fail_another_workspaces_save`, in `tests/cluster/test_silent_parts.py`.
+**Test.** `test_parts_that_are_silent_in_their_middles_hold_up_no_other_workspaces` and `test_silent_writes_do_not_fail_another_workspaces_save`, in `tests/cluster/test_silent_parts.py`.

@@ -18,4 +18,4 @@ Until the first answer, a slow store looks like a silent part, and more reads at
 
 **Fix.** A workspace that has waited 2 s [goes on by itself](../workspaces-apart-at-the-store.md), and no failure is shared. There are no tries any more.
 
-**Test.** `any_number_of_workspaces_read_from_a_slow_store_within_a_calls_patience` in `crates/node/src/intake.rs`, and `test_every_workspace_recovers_from_a_store_that_takes_11_seconds_over_each_part` in `tests/cluster/test_silent_parts.py`.
+**Test.** `any_number_of_workspaces_read_from_a_slow_store_within_a_calls_patience` in `crates/node/src/intake.rs`.

@@ -1,4 +1,4 @@
-"""Workspaces that load and save on one small task, while the store is slow or silent for some."""
+"""Workspaces that load and save on one small task, while the store is silent for some."""
 
 import contextlib
 import os
@@ -15,7 +15,7 @@ from harness.slow_relay import SlowRelay
 
 SILENT = 10
 """So many workspaces' parts take more than all that the task allows for reads, or for saves."""
-SHAPE = (1 << 10, 1 << 10)
+SHAPE, PART_BYTES = (1 << 10, 1 << 10), 4 << 20
 
 
 @pytest.fixture
@@ -45,25 +45,20 @@ def lose_the_task(cluster):
     eventually(lambda: cluster.nodes("parameter")[0].pid not in (None, 0, task.pid))
 
 
-def test_parts_that_are_silent_in_their_middles_fail_only_their_own_workspaces(crowd):
+def test_parts_that_are_silent_in_their_middles_hold_up_no_other_workspaces(crowd):
     relay, cluster, sessions = crowd
     save_all(sessions)
     relay.silences = "/silent"
+    relay.read_bytes.clear()
     lose_the_task(cluster)
     with ThreadPoolExecutor(len(sessions)) as pool:
-        *silent, sound = [pool.submit(session.read, "v") for session in sessions]
-    assert np.all(sound.result() == len(sessions))
-    assert all(isinstance(read.exception(), sw.Unavailable) for read in silent)
-
-
-def test_every_workspace_recovers_from_a_store_that_takes_11_seconds_over_each_part(crowd):
-    relay, cluster, sessions = crowd
-    save_all(sessions)
-    relay.part_seconds = 11
-    lose_the_task(cluster)
-    with ThreadPoolExecutor(len(sessions)) as pool:
-        for number, value in enumerate(pool.map(lambda session: session.read("v"), sessions), 1):
-            assert np.all(value == number)
+        reads = [pool.submit(session.read, "v") for session in sessions]
+        reads[-1].result()
+        eventually(lambda: sum(relay.read_bytes.copy().values()) >= len(sessions) * PART_BYTES)
+        relay.silence_ends.set()
+    assert all(np.all(read.result() == number) for number, read in enumerate(reads, 1))
+    times_read = [count // PART_BYTES for count in relay.read_bytes.values()]
+    assert times_read == [1] * len(sessions), "no read had to be given up before another could begin"
 
 
 def test_silent_writes_do_not_fail_another_workspaces_save(crowd):

@@ -29,16 +29,14 @@ class SlowRelay(socketserver.ThreadingTCPServer):
         """Parts whose paths contain this are read with their last bit flipped."""
         self.silences = ""
         """Parts whose paths contain this fall silent half way through a read or before a write's answer."""
-        self.part_seconds = 0.0
-        """What each read of a part takes."""
-        self.closed = threading.Event()
+        self.silence_ends = threading.Event()
         self.holds_parts_until: threading.Event | None = None
         """A write of a part waits for the event that is here when it comes."""
         self.read_bytes: Counter[str] = Counter()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def close(self) -> None:
-        self.closed.set()
+        self.silence_ends.set()
         self.shutdown()
         self.server_close()
 
@@ -71,9 +69,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             raise ConnectionResetError
         is_silent = is_part and relay.silences and relay.silences in self.path
         if self.command == "PUT" and is_silent:
-            relay.closed.wait()
+            relay.silence_ends.wait()
         if self.command == "GET" and is_part and answer.status < 300:
-            time.sleep(relay.part_seconds)
             relay.read_bytes[self.path] += len(data)
             if relay.spoils and relay.spoils in self.path:
                 data = data[:-1] + bytes([data[-1] ^ 1])
@@ -84,8 +81,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         if is_silent:
             self.wfile.write(data[: len(data) // 2])
-            relay.closed.wait()
-            raise ConnectionResetError
+            relay.silence_ends.wait()
+            data = data[len(data) // 2 :]
         self.wfile.write(data)
 
     do_GET = do_PUT = do_HEAD = do_POST = do_DELETE = relay
