@@ -34,15 +34,11 @@ const SHARDS_BEING_READ: usize = 2048;
 const MOST_LISTED_VARIABLES: usize = 16;
 /// Shards keep old rows for a snapshot, so a stalled client must not hold one for ever.
 const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);
-/// Beside quick steps, several sessions' small reads begin together, this often. Each round wakes the shards' agents and tasks once.
-const SMALL_READS_EVERY: Duration = Duration::from_millis(3);
 
 #[derive(Debug, Default)]
 pub(super) struct Reads {
     snapshots: BTreeMap<SnapshotId, Snapshot>,
     under_way: Vec<Read>,
-    /// When small reads last began, and whose they were if one session had them all.
-    last_round: (Duration, Option<SessionId>),
 }
 
 /// Which shards keep their part of a cut while steps go on.
@@ -188,20 +184,6 @@ impl Snapshots {
         self.begin_read(cx, budget, (session, caller), source, variable, rows)
     }
 
-    /// Whether a session's small read is left for the next round. Only if a step ends about every `step_interval` is that sure to come soon.
-    pub fn must_peek_later(
-        &self,
-        session: SessionId,
-        step_interval: Option<Duration>,
-        now: Duration,
-    ) -> bool {
-        let (began, lone_reader) = self.reads.last_round;
-        began < now
-            && now < began + SMALL_READS_EVERY
-            && lone_reader != Some(session)
-            && step_interval.is_some_and(|interval| interval < 2 * SMALL_READS_EVERY)
-    }
-
     /// Begins a read of the `present` that pins nothing. Gives the answer if there is one at once.
     pub fn peek(
         &mut self,
@@ -212,7 +194,6 @@ impl Snapshots {
         (name, layout): (&str, &Layout),
         rows: Rows,
     ) -> Result<Option<Reply>, Error> {
-        self.reads.last_round = (cx.now, (self.reads.last_round.0 < cx.now).then_some(reader.0));
         let is_expected = |it: &Variable| it.dtype == layout.dtype && it.shape == layout.shape;
         let found =
             cx.metadata(self.id).variable(name).filter(|(_, it)| is_expected(&it.declaration.variable));

@@ -146,11 +146,6 @@ impl Steps {
         self.order.attempts().next().map_or(Duration::ZERO, |attempt| now - attempt.launched)
     }
 
-    /// The mean time between the launches of the steps that are running, if there are several.
-    pub fn launch_interval(&self, now: Duration) -> Option<Duration> {
-        (self.order.running > 1).then(|| self.longest_run(now) / self.order.running as u32)
-    }
-
     pub fn is_any_running(&self) -> bool {
         self.order.running > 0
     }

@@ -107,21 +107,3 @@ fn a_small_read_waits_for_the_record_of_a_step_only_if_it_sees_that_step() {
         assert_eq!(world.reply(&reader, read), Some(Ok(Reply::Rows(row))));
     }
 }
-
-#[test]
-fn small_reads_wait_for_a_round_only_beside_quick_steps_and_other_readers() {
-    for steps in [0, 4] {
-        let (mut world, mut trainer) = started();
-        let mut readers = ["a", "b", "c"].map(|run| world.client(run));
-        world.pass(seconds(1));
-        (0..steps).for_each(|step| _ = world.submit(&mut trainer, &format!("{step}")));
-        let before = world.chores.len();
-        let begun = [0, 0, 1, 2, 0].map(|reader| {
-            let layout = Layout { dtype: DType::I64, shape: vec![4] };
-            world.now += seconds(1) / 1000;
-            world.send(&mut readers[reader], Request::Peek("v".into(), layout, Rows::Range(0..1)));
-            world.chores.len() - before
-        });
-        assert_eq!(begun, if steps == 0 { [1, 2, 3, 4, 5] } else { [1, 2, 2, 2, 5] });
-    }
-}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stepwise_protocol::client::{Error, Reply, Request, SessionId};
+use stepwise_protocol::client::{Error, Reply, SessionId};
 use stepwise_protocol::step::Shortage;
 
 use super::Workspace;
@@ -38,11 +38,6 @@ impl Workspace {
     fn take_turn(&mut self, cx: &mut Context, session: SessionId) -> Turn {
         if let Some((caller, request)) = self.steps.next_barrier(session) {
             if self.plans.is_compiling_before(caller) || !self.steps.has_room_for_barrier(session) {
-                return Turn::Passed;
-            }
-            if matches!(request, Request::Peek(..))
-                && self.snapshots.must_peek_later(session, self.steps.launch_interval(cx.now), cx.now)
-            {
                 return Turn::Passed;
             }
             let is_ready = self.can_perform(cx, request);
