@@ -274,6 +274,9 @@ impl TaskProcess {
         let mut has_dropped_steps = false;
         while let Some(message) = self.channel.receive()? {
             has_dropped_steps |= matches!(message, ToTask::Enter(..) | ToTask::Abort(_));
+            if matches!(message, ToTask::Enter(..)) {
+                self.bulk.note_new_epoch();
+            }
             self.task.handle(message);
         }
         if has_dropped_steps {

@@ -48,6 +48,11 @@ impl<T> Throttle<T> {
         self.waiting.is_empty()
     }
 
+    /// The pause between two epochs is no transfer's doing, and no rest would shorten it.
+    pub fn note_new_epoch(&mut self) {
+        self.last_step = None;
+    }
+
     pub fn note_step_ended(&mut self, now: Instant) {
         let Some(began) = self.last_step.replace(now) else { return };
         let (gap, (seconds, steps)) = ((now - began).as_secs_f64(), self.usual);
@@ -135,6 +140,22 @@ mod tests {
     fn steps_keep_their_share_from_the_start_of_a_copy() {
         let (megabytes, steps) = copy_during(10_000..10_500, |is_busy| if is_busy { 30.0 } else { 20.0 });
         assert!(megabytes > 100.0 && steps > 0.75 * 50.0, "{megabytes} MB/s, {steps} steps/s");
+    }
+
+    #[test]
+    fn the_pause_of_a_hand_over_is_not_held_against_the_next_copy() {
+        for is_hand_over in [false, true] {
+            let began = Instant::now();
+            let (mut throttle, at) = (Throttle::new(began), |millis| began + MILLISECOND * millis);
+            (0..100).for_each(|millis| throttle.note_step_ended(at(millis)));
+            (0..2).for_each(|_| throttle.push(()));
+            throttle.admit(at(100), true).unwrap();
+            if is_hand_over {
+                throttle.note_new_epoch();
+            }
+            throttle.note_step_ended(at(250));
+            assert_eq!(throttle.admit(at(250), true).is_some(), is_hand_over);
+        }
     }
 
     #[test]
