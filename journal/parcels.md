@@ -99,3 +99,29 @@ before their interpreter is counted. Each read wakes three threads on every para
 **Moves and second copies of 40 MB get only about a third of the loopback.** The first between two machines also pays for handshakes and for the first touches of buffers, and each ends with two epochs.
 At 400 MB a move got 61% and 63%, and a second copy 60% and 23%. Touching 400 MB of fresh memory ran at anything from 0.5 to 33 GB/s on this virtual machine, which is the likely cause of the slow runs.
 A move of 400 MB during training got 38% and 39%. It ends before its throttle's first rest, and steps had half their rate meanwhile.
+
+## A fourth pass
+
+These are runs of `stepwise bench bulk` on 32 quiet cores, from one build whose settings could be switched, with the old and the new in turn. Most had spells of 1 s. Each figure is a run's median of three.
+
+| Change | Before | After | Verdict |
+|---|---|---|---|
+| Idle links to depots make way for a busy depot's (GB/s, fetches of 1.6 MB) | 1.12, 1.25, 0.85 | 1.32, 1.37, 1.40 | Kept |
+| The same, feeds | 0.99, 1.29, 0.94 | 1.28, 1.34, 1.44 | |
+| The same, fetches and feeds of 16 MB, in one run each | 0.99 and 1.69 | 2.64 and 2.91 | |
+| Small reads begin together every 3 ms (the share that steps kept) | 0.846, 0.843, 0.869 | 0.889, 0.896, 0.860 | Removed: it gains less than its runs differ, and adds 2 ms to a read. The commit is "Begin small reads in rounds beside quick steps" |
+| Every 4, 5, 5 and 6 ms | | 0.877, 0.890, 0.870, 0.874 | No better |
+| Four threads get a new copy's pages (GB/s, moves of 80 MB) | 0.96, 1.15, 1.04 | 0.94, 0.94 | No gain with cores to spare either |
+| A stream's window goes from 4 to 16 MiB | The same | 0.86, and 0.81 with those threads | Worse |
+| A stream rests once steps are 5 ms past their fifth, for 100 to 200 ms (the share that steps kept) | 0.69, 0.81, 0.78 | 0.74, 1.01, 0.87 | Kept, since it is what the guide says |
+| What those moves of 80 MB then got (GB/s) | 0.63, 0.13, 0.66 | 0.37, 0.21, 0.10 | The price. A move of 800 MB went from 1.98 to 1.47, with 0.84 and 0.83 kept |
+
+**Why fetches were slow.** Three of the five missed shares were all about 1.2 GB/s, which is one thread's worth of TLS. A session opened no second link to any depot once it had eight, and the reads before had left that many idle.
+
+**A wrong guess.** We put the cost of small reads down to their wake-ups. But rounds of twelve reads cost steps nearly as much as single ones, so it lies in work done for each read.
+On three cores, a read took 120 to 190 µs of the leader's thread, 40 to 130 of the agents' loops and 40 to 80 of the tasks'. Which of those the steps wait for is not known.
+
+**Brief moves during training** took a second at least once in most runs, under either throttle. They come back to back, and the throttle charged one move's hand-over to the next move's stream.
+It now ignores a pause between epochs. That change has a test, but came after these runs and has not been timed, so it is not shown to be the cause.
+
+**Brief moves and copies** still miss half of the loopback. A move of 1 MB takes 20 to 40 ms, for two records in the log and two roll calls, and half of the loopback leaves 30 to 60 ms in all.

@@ -73,7 +73,13 @@ The main job ran on 56 tasks, and three of its twelve compute machines were stop
 ## Levelling
 
 Homes, standbys and bytes have a round each, and each waited 3 s after the one before. They now follow at once. With 2 GB of copies and as many parameter tasks added again, 1 GB had to move.
-That took 11.7, 12.2 and 13.4 s before, and 8.7, 7.2 and 7.2 s after, in turns. The first 3 s are the wait for more machines, which stays, since a round for each arrival would move shards twice.
+That took 11.7, 12.2 and 13.4 s before, and 8.7, 7.2 and 7.2 s after, in turns. The first 3 s are the wait for more machines, which we kept at first, since a round for each arrival would move shards twice.
+
+That was a bad trade. Four machines that join four, one by one, move 63% of the bytes in place of 50%, over links that would be idle. The wait is now 0.2 s, unless a repair or a drain has just changed some holders.
+A second wait hid behind it: no stream opened for 1 s after an arrival, even one whose two ends were settled. A machine also stays new until the shards are level, or one that another followed would get no standbys.
+
+`stepwise bench bulk` now times this from the machines' start, with no steps running. On three cores, in one run each, 160 MB took 3.57 s before and 0.43 s after, and 1.6 GB took 5.04 s and 1.88 s.
+On 32 quiet cores they took 0.47 s and 0.91 s, as medians of three whose worst were 0.48 and 0.92. So each further gigabyte takes 0.3 s.
 
 ## A restart during a zone's outage
 
