@@ -74,6 +74,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Saying afterwards why a step was slow](slow-steps.md), and [the gap between the engine and its own frames](gap-to-the-frames.md)
 - [A hot shard](a-hot-shard.md)
 - [Giving old rows' pages back](giving-old-rows-back.md)
+- [Small gains together](small-gains-together.md): one core for a machine, prefetches, and restore points that cannot last
 - [The idle cores between two steps](between-two-steps.md)
 - [Waiting beside idle cores](waiting-beside-idle-cores.md)
 - [A pause at step 46, and work that can wait for a lull](pauses-and-lulls.md)
