@@ -130,6 +130,15 @@ fn a_machine_whose_link_is_full_for_part_of_each_step_is_slow_only_if_that_holds
 }
 
 #[test]
+#[should_panic(expected = "known issue: full_link_is_slow_before_the_pace_is_known")]
+fn a_link_that_is_full_from_a_jobs_first_step_does_not_make_its_machine_slow() {
+    let mut job = Job::new(2, 2);
+    (0..4).for_each(|_| job.step_with_late_part(2450, 2100, &[PARAMETER], 350));
+    let avoided = avoided(&mut job.world, &mut job.client);
+    assert!(avoided.is_empty(), "known issue: full_link_is_slow_before_the_pace_is_known");
+}
+
+#[test]
 fn machines_that_all_keep_failing_are_not_avoided_one_by_one_as_each_reaches_its_third_time() {
     let mut job = Job::new(7, 1);
     for machine in (0..4).flat_map(|_| 0..8) {
