@@ -36,6 +36,7 @@ machine needs no more than its share. It serves only a box that poses as many ma
 A shard filled its restore point for some seconds, and then dropped it. It now projects that growth, and gives up at an eighth of the way. In one run of 6 s each, shards took 42 core-ms against 50, and with two copies 69 against 105.
 
 **A wrong first version** projected for every restore point. A fault test showed that a burst of 20 steps then made a surviving shard read its checkpoint again. So a checkpoint's is timed only if the one before did not last.
+That test still failed in three runs of six, since a shard that no step had written counted as fresh even after a full save. Any later checkpoint now ends that.
 
 ## Together
 

@@ -55,3 +55,8 @@ Running the tests in memory would hide it, but then nothing would test direct I/
 
 Each file of tests runs in one process, and the file of chaos runs took 451 s of the suite's 470. It is now four files, and the slow files start in order of their length.
 All the tests together take 3,400 s, so ten processes cannot do better than 340 s. On the busy machine they took 407 and 412 s, and the 470 s was with eight processes.
+
+## A full link that timed out
+
+`test_a_link_that_other_traffic_fills_is_not_taken_for_cut` failed once at `0c7d7a77`, at a load of about 80 on 32 cores. The link timed out about 2 s after its queue had emptied, and an epoch ended.
+We guess that TCP had backed off past the timeout. The code of links had not changed since `20dac9c3`. Neither it nor the test has been changed for this.

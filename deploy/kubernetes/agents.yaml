@@ -1,5 +1,5 @@
 # These manifests have never been launched. See docs/launching.md.
-# Agents keep nothing on disk. They are StatefulSets so that a replacement has the name of the one it replaces.
+# Agents keep only temporary files. They are StatefulSets so that a replacement has the name of the one it replaces.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

@@ -80,7 +80,7 @@ pub struct Shard {
     spare_room: SpareRoom,
     /// See [`Self::take_released_bytes`].
     released_bytes: usize,
-    /// The version that it was loaded at, if that was the variable's first value.
+    /// The version that it was loaded at, if that was the variable's first value and no later checkpoint has been made.
     first_value: Option<Version>,
     /// Whether the last restore point to end was given up for its size.
     has_outgrown_restore_point: bool,
@@ -458,6 +458,7 @@ impl Shard {
     /// Forgets the snapshots, and the parts of one, that are no longer needed.
     fn release_snapshots(&mut self, watermark: &Watermark) {
         let limit = restore_point_limit(self.value.bytes().len());
+        self.first_value.take_if(|first| watermark.restore_point > Some(first.ticket));
         // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
         self.snapshots.retain_mut(|kept| {
             if !watermark.has_passed(kept.tickets.end) {

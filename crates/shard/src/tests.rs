@@ -547,3 +547,21 @@ fn a_restore_point_is_given_up_early_only_if_it_is_a_first_value_or_the_last_did
     let mut fresh = Shard::loaded(0, zeroes(), Version::default(), Bitmap::new(SHARD_ROWS, 8));
     assert_eq!(lasts(&mut fresh), Some(17));
 }
+
+#[test]
+fn a_checkpoint_of_a_shard_that_was_never_written_outlasts_a_burst_of_steps() {
+    const SHARD_ROWS: usize = 2 << 20;
+    const STEP_ROWS: usize = 2 << 10;
+    let (zeroes, first) = (Tensor::zeros(DType::I64, &[SHARD_ROWS]).unwrap(), Version::default());
+    let mut shard = Shard::loaded(0, zeroes, first, Bitmap::new(SHARD_ROWS, 8));
+    // The first step wrote only other shards, and was saved.
+    let restore_point = Some(Ticket(1));
+    for step in 2..100 {
+        let version = Version { ticket: Ticket(step as u64), ..first };
+        let mut inputs = [ids((step * STEP_ROWS..).take(STEP_ROWS)), vector(&[1; STEP_ROWS])];
+        shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
+        shard.fold(&Watermark { committed: version.ticket, restore_point, ..Watermark::default() });
+        shard.watch_restore_points(|| Duration::ZERO);
+    }
+    assert!(shard.holds(first));
+}
