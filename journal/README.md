@@ -148,7 +148,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The first independent check](independent-check.md), and [the second](lossless-check.md)
 - [An independent check of owners, sparse steps, layered saves and warm starts](mixed-check.md)
 - [Checking large work under faults](checking-large-work.md), and the promises that no recorder checks
-- [Every promise, checked from outside](promise-check-1.md), [a second time](promise-check-2.md), [a third](promise-check-3.md), [a fourth](promise-check-4.md), [a fifth](promise-check-5.md), [a sixth](promise-check-6.md), [a seventh](promise-check-7.md), [an eighth](promise-check-8.md), [a ninth](promise-check-9.md), [a tenth](promise-check-10.md) and [an eleventh](promise-check-11.md), [the tests that changed late in 0.3](tests-that-changed-late-in-0.3.md), and [what the fixes cost](cost-of-the-fixes.md)
+- [Every promise, checked from outside](promise-check-1.md), [a second time](promise-check-2.md), [a third](promise-check-3.md), [a fourth](promise-check-4.md), [a fifth](promise-check-5.md), [a sixth](promise-check-6.md), [a seventh](promise-check-7.md), [an eighth](promise-check-8.md), [a ninth](promise-check-9.md), [a tenth](promise-check-10.md), [an eleventh](promise-check-11.md) and [a twelfth](promise-check-12.md), [the tests that changed late in 0.3](tests-that-changed-late-in-0.3.md), and [what the fixes cost](cost-of-the-fixes.md)
 - [The fixes after release 0.2](fixes-after-0.2.md)
 - [Releasing 0.3](releasing-0.3.md): the time of `./check`, and the checks of stores, guides and packages
 - [The promises, compared with those of 0.2](promises-since-0.2.md)
