@@ -1,5 +1,7 @@
 # Keeping workspaces apart at a slow or silent store
 
+*This design is in `6c787e86`, and [was removed](#why-it-was-removed).*
+
 ## The problem
 
 A task's workspaces shared one window of requests, and the memory for their parts. A request that never ends keeps both. So others had to be let past it, which takes more memory, or be failed with it, lest each wait 15 s in turn.
@@ -32,3 +34,10 @@ Our first two tests of reads passed on the old code too, if slowly, so one that 
   The leader's turns still bound the tasks that each workspace has at the store.
 - Spilled pages count in a process's resident size while the system has room for them. If `TMPDIR` is full, such a read fails as the store's would, and is asked for again. A save just goes on waiting.
 - Copies of first values still take turns by user, and share failures, as [before](bugs/many_users_warm_starts_escape_task_memory.md).
+
+## Why it was removed
+
+With it, the judge's `slow_saves` got `OutcomeUnknown` from a store that was only slow, in two runs of four. Without it, none of four runs did. Three of each ran side by side on an overloaded machine.
+That is too few to prove the cause, and we did not find the mechanism. But a slow store is far more common than the three cases that this mended.
+
+A reader also found two flaws. With a full `TMPDIR`, a scrub called a sound part damaged, for which `5f2503ad` has an untested fix. And spilled reads counted against no user's share of the disk.

@@ -171,12 +171,7 @@ impl Bucket {
         Self::promptly(self.large_writes.run(|| async { Ok(self.client()?.copy(from, to).await?) })).await?
     }
 
-    pub(crate) async fn fetch(
-        &self,
-        name: &Path,
-        sizes: RangeInclusive<u64>,
-        spills: bool,
-    ) -> io::Result<Fetched> {
+    pub(crate) async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
         let request = || async {
             match self.client()?.get(name).await {
                 Err(error) if is_missing_object(&error) => Ok(None),
@@ -189,7 +184,7 @@ impl Bucket {
         if !sizes.contains(&object.meta.size) {
             return Ok(Fetched::WrongSize(object.meta.size));
         }
-        let mut contents = buffer(object.meta.size, spills)?;
+        let mut contents = buffer(object.meta.size)?;
         let (mut chunks, mut room) = (object.into_stream(), contents.bytes_mut());
         while let Some(chunk) = Self::promptly(chunks.try_next()).await?? {
             io::Write::write_all(&mut room, &chunk)?;
@@ -234,6 +229,12 @@ impl Bucket {
         let contents = self.client()?.get_ranges(name, ranges).await?.concat();
         let is_whole = contents.len() as u64 == ranges.iter().map(|it| it.end - it.start).sum::<u64>();
         if is_whole { Ok(contents) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    }
+
+    pub(crate) async fn try_bytes(&self, name: &Path, offsets: [u64; 2]) -> io::Result<()> {
+        let [first, last] = offsets
+            .map(|at| self.ask(move || async move { Ok(self.client()?.get_range(name, at..at + 1).await?) }));
+        futures_util::future::try_join(first, last).await.map(drop)
     }
 
     /// The names in each page.

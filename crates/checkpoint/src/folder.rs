@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
@@ -28,6 +28,8 @@ pub(crate) const RECORD_DRAFT: &str = ".unpublished";
 pub(crate) struct Folder {
     root: PathBuf,
     pub watchdog: Watchdog,
+    /// The threads that tries of parts leave behind are counted apart, so that they fail no other call.
+    pub tries: Watchdog,
     disk: Disk,
     /// The name of a part whose folders have all been synced.
     anchor: Mutex<Option<PathBuf>>,
@@ -45,8 +47,8 @@ pub(crate) struct Held<'a> {
 
 impl Folder {
     pub fn new(root: PathBuf) -> Self {
-        let (watchdog, disk, anchor) = Default::default();
-        Self { root, watchdog, disk, anchor }
+        let (watchdog, tries, disk, anchor) = Default::default();
+        Self { root, watchdog, tries, disk, anchor }
     }
 
     pub fn make_root(&self) -> io::Result<()> {
@@ -82,7 +84,7 @@ impl Held<'_> {
 
     pub fn require_identity(&self) -> io::Result<()> {
         let Some(expected) = self.identity else { return Ok(()) };
-        let shown = self.fetch(identity::NAME, 0..=MAX_RECORD_BYTES, false)?;
+        let shown = self.fetch(identity::NAME, 0..=MAX_RECORD_BYTES)?;
         let contents = if let Fetched::Whole(contents) = &shown { Some(contents.bytes()) } else { None };
         identity::mismatch(expected, contents)
             .map_or(Ok(()), |why| Err(io::Error::other(Away::OtherStore(why))))
@@ -164,12 +166,7 @@ impl Held<'_> {
         Ok((file, draft))
     }
 
-    pub fn fetch(
-        &self,
-        name: &str,
-        sizes: std::ops::RangeInclusive<u64>,
-        spills: bool,
-    ) -> io::Result<Fetched> {
+    pub fn fetch(&self, name: &str, sizes: std::ops::RangeInclusive<u64>) -> io::Result<Fetched> {
         let file = match File::open(self.root.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return self.require_root().map(|()| Fetched::Missing);
@@ -180,7 +177,7 @@ impl Held<'_> {
         if !sizes.contains(&size) {
             return Ok(Fetched::WrongSize(size));
         }
-        let mut contents = buffer(size, spills)?;
+        let mut contents = buffer(size)?;
         direct::read(&file, contents.bytes_mut())?;
         Ok(Fetched::Whole(contents))
     }
@@ -195,6 +192,11 @@ impl Held<'_> {
 
     pub fn read_ranges(&self, name: &str, ranges: &[std::ops::Range<u64>]) -> io::Result<Vec<u8>> {
         direct::read_ranges(&File::open(self.root.join(name))?, ranges)
+    }
+
+    pub fn try_bytes(&self, name: &str, offsets: [u64; 2]) -> io::Result<()> {
+        let file = File::open(self.root.join(name))?;
+        offsets.into_iter().try_for_each(|offset| file.read_exact_at(&mut [0], offset))
     }
 
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
@@ -322,7 +324,7 @@ mod tests {
         let parent = tempfile::tempdir().unwrap();
         let folder = Folder::new(parent.path().join("store"));
         let held = hold_and_replace(&folder);
-        assert!(held.fetch(MANIFEST, 0..=1, false).is_err());
+        assert!(held.fetch(MANIFEST, 0..=1).is_err());
         assert!(held.list("manifests/").is_err() && held.list_folders("manifests/").is_err());
     }
 

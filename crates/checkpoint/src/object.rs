@@ -30,8 +30,6 @@ pub(crate) enum Fetched {
 }
 
 /// Room for an object's bytes, aligned so that tensors can be laid over them.
-pub(crate) fn buffer(bytes: u64, spills: bool) -> io::Result<Tensor> {
-    let allocate = if spills { Tensor::spilled } else { Tensor::private };
-    allocate(DType::Bool, &[usize::try_from(bytes).unwrap_or(usize::MAX)])
-        .map_err(|error| io::Error::other(crate::error::Away::NoRoom(error.to_string())))
+pub(crate) fn buffer(bytes: u64) -> io::Result<Tensor> {
+    Tensor::private(DType::Bool, &[usize::try_from(bytes).unwrap_or(usize::MAX)]).map_err(io::Error::other)
 }

@@ -52,7 +52,7 @@ impl Case {
         fs::write(parent.path().join("store/identity"), "7").unwrap();
         let part = store.write_part("w/part", &piece()).await.unwrap();
         let store = store.as_shown().await.unwrap();
-        assert_eq!(store.spilling(true).read_part(&part).await, Ok(piece()));
+        assert_eq!(store.try_part(&part).await, Ok(()));
         assert_eq!(store.outline_part(&part, 8).await.unwrap().rows(), &piece().rows);
         fs::write(parent.path().join("store/w/record"), "ours").unwrap();
         let folder = parent.path().join("other");

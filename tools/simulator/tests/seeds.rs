@@ -350,3 +350,8 @@ fn attempts_are_aborted_while_their_epochs_go_on() {
     assert_reached(&summary, Probe::WriteUndoneWithinEpoch);
     assert_reached(&summary, Probe::StepRestartedWithinEpoch);
 }
+
+#[test]
+fn naming_a_checkpoint_whose_part_was_mended_fails_only_for_a_cause() {
+    kept_promises(Names.cases([1_600_145_516]));
+}

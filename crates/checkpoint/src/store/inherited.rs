@@ -103,9 +103,7 @@ impl Store {
     async fn size_of(&self, name: &str) -> Result<Option<u64>> {
         let path = self.file(name)?;
         let size = match &self.backend {
-            Backend::Folder(folder) => {
-                self.holding(folder, name, move |held| held.size_of(path.as_ref())).await
-            }
+            Backend::Folder(folder) => self.holding(folder, move |held| held.size_of(path.as_ref())).await,
             Backend::Bucket(bucket) => bucket.size_of(&path).await,
         };
         size.map_err(|error| self.unavailable(name, error))

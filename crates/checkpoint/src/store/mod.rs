@@ -42,8 +42,6 @@ pub struct Store {
     identity: Option<StoreIdentity>,
     proved_at: Arc<Mutex<Option<Instant>>>,
     write_rate: Option<WriteRate>,
-    /// Whether what is read goes to this machine's disk, and not into memory.
-    spills: bool,
 }
 
 #[derive(Clone)]
@@ -83,7 +81,6 @@ impl Store {
             identity: None,
             proved_at: Arc::default(),
             write_rate: None,
-            spills: false,
         })
     }
 
@@ -93,15 +90,9 @@ impl Store {
         Self { write_rate: bytes_a_second.map(WriteRate), ..self.clone() }
     }
 
-    /// The same store, for a reader that may have no memory to spare. Each part is then read into a [spilled](Tensor::spilled) tensor.
-    #[must_use]
-    pub fn spilling(&self, spills: bool) -> Self {
-        Self { spills, ..self.clone() }
-    }
-
     pub(crate) async fn make_root(&self) -> Result<()> {
         let Backend::Folder(folder) = &self.backend else { return Ok(()) };
-        blocking(folder, "", Folder::make_root).await.map_err(|error| self.unavailable("", error))
+        blocking(folder, Folder::make_root).await.map_err(|error| self.unavailable("", error))
     }
 
     /// The store's location, without any credentials.
@@ -118,7 +109,7 @@ impl Store {
                     let body = body.as_ref().map_or(&[][..], Tensor::bytes);
                     folder.hold(identity)?.put(path.as_ref(), &head, body, mode)
                 };
-                blocking(folder, name, put).await
+                blocking(folder, put).await
             }
             Backend::Bucket(bucket) if matches!(mode, Mode::IfAbsent) => bucket.create(&path, head).await,
             Backend::Bucket(bucket) => bucket.put(&path, head, body, mode, self.write_rate).await,
@@ -138,21 +129,19 @@ impl Store {
     }
 
     async fn fetch_file(&self, name: &str, sizes: RangeInclusive<u64>) -> Result<(Fetched, Result<()>)> {
-        let (path, is_identity, spills) = (self.file(name)?, name == identity::NAME, self.spills);
+        let (path, is_identity) = (self.file(name)?, name == identity::NAME);
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
                 let fetch = move |held: &Held| {
                     let proof = || if is_identity { Ok(()) } else { held.require_identity() };
-                    match held.fetch(path.as_ref(), sizes, spills) {
+                    match held.fetch(path.as_ref(), sizes) {
                         Ok(fetched) => Ok((fetched, proof())),
                         Err(error) => proof().and(Err(error)),
                     }
                 };
-                self.holding(folder, name, fetch).await
+                self.holding(folder, fetch).await
             }
-            Backend::Bucket(bucket) => {
-                bucket.fetch(&path, sizes, spills).await.map(|fetched| (fetched, Ok(())))
-            }
+            Backend::Bucket(bucket) => bucket.fetch(&path, sizes).await.map(|fetched| (fetched, Ok(()))),
         };
         let (fetched, proof) = outcome.map_err(|error| self.unavailable(name, error))?;
         Ok((fetched, proof.map_err(|error| self.unavailable(name, error))))
@@ -161,11 +150,10 @@ impl Store {
     async fn holding<T: Send + 'static>(
         &self,
         folder: &Arc<Folder>,
-        name: &str,
         work: impl FnOnce(&Held) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let identity = self.identity;
-        blocking(folder, name, move |folder| work(&folder.hold(identity)?)).await
+        blocking(folder, move |folder| work(&folder.hold(identity)?)).await
     }
 
     /// Rule: every request names a file of this life, except for the one that says which life counts.
@@ -210,10 +198,8 @@ fn parse(name: &str) -> Result<Path> {
 
 async fn blocking<T: Send + 'static>(
     folder: &Arc<Folder>,
-    name: &str,
     work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     let own = folder.clone();
-    let workspace = name.strip_prefix("workspaces/").and_then(|rest| rest.split('/').next());
-    folder.watchdog.run(workspace.unwrap_or_default(), move || work(&own)).await
+    folder.watchdog.run(move || work(&own)).await
 }
