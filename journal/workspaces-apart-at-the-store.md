@@ -37,7 +37,8 @@ Our first two tests of reads passed on the old code too, if slowly, so one that 
 
 ## Why it was removed
 
-With it, the judge's `slow_saves` got `OutcomeUnknown` from a store that was only slow, in two runs of four. Without it, none of four runs did. Three of each ran side by side on an overloaded machine.
-That is too few to prove the cause, and we did not find the mechanism. But a slow store is far more common than the three cases that this mended.
+**It was removed on a miscount.** The judge's `slow_saves` got `OutcomeUnknown` from a store that was only slow, and we took that to happen in two runs of four with this design, and in none without.
+We had searched the records for one message, in any phase. By the judge's own rule, one run of four failed with it, and one of four without (`0c7d7a77`, seed 121), all on an overloaded machine.
+So that failure has another cause, which is still to be found. The design should come back once the flaws below are mended.
 
-A reader also found two flaws. With a full `TMPDIR`, a scrub called a sound part damaged, for which `5f2503ad` has an untested fix. And spilled reads counted against no user's share of the disk.
+A reader found two flaws. With a full `TMPDIR`, a scrub called a sound part damaged, for which `5f2503ad` has an untested fix. And spilled reads counted against no user's share of the disk.
