@@ -48,3 +48,7 @@ The aim was met at `33bb0fa5`. Three seeds failed, and none of them for a lost s
 Each is now a test that is expected to fail, and the judge is unchanged.
 
 A run stops at its first violation, so the judge's later checks did not see these three. We ran each again in a scratch copy with the one check that it had failed relaxed, and each passed all the others.
+
+## At `c06b35c6`
+
+One of 60,000 seeds from 1760000000 failed, and has not been looked into. In `names` 1760025466 the last client had not finished 120 s after the faults healed, and its scrub had failed for making no headway.
