@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_coordinator::{ConnectionId, Coordinator, Effect, Input, Leadership, Settings, TICK};
-use stepwise_ledger::Ledger;
+use stepwise_ledger::{LOG_VERSION, Ledger};
 use stepwise_protocol::client::Error;
 use stepwise_protocol::control::Command;
 
@@ -109,6 +109,7 @@ impl Master {
         let coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), Duration::ZERO);
         let (sockets, clock) = Default::default();
         self.leading = Some(Leading { leader_term, coordinator, sockets, clock, clock_read: env.now() });
+        env.post(self.me, Duration::ZERO, Signal::Input(leader_term, Input::LogVersion(LOG_VERSION)));
         if !std::mem::replace(&mut self.is_ticking, true) {
             env.post(self.me, Duration::ZERO, Signal::Tick);
         }

@@ -81,6 +81,8 @@ pub struct Agent {
 }
 
 pub struct World {
+    /// The newest version of the log that every master reads, which each new leader is told.
+    pub log_version: u16,
     pub coordinator: Coordinator,
     pub ledger: Ledger,
     pub settings: Settings,
@@ -188,7 +190,12 @@ pub fn seconds(seconds: u64) -> Duration {
 
 impl World {
     pub fn new() -> Self {
+        Self::with_log_version(stepwise_ledger::LOG_VERSION)
+    }
+
+    pub fn with_log_version(log_version: u16) -> Self {
         let mut world = Self {
+            log_version,
             coordinator: Coordinator::new(
                 Ledger::default(),
                 leadership(0),
@@ -246,6 +253,7 @@ impl World {
         let leadership = Leadership { bootstrap: self.bootstrap, address, masters, ..leadership(term) };
         self.coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), self.now);
         self.inputs.clear();
+        self.inputs.push_back(Input::LogVersion(self.log_version));
         self.held_calls.clear();
         self.stalled = None;
         self.launches.iter_mut().for_each(VecDeque::clear);
