@@ -11,7 +11,7 @@ import hashlib
 import math
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -50,6 +50,8 @@ class Initializer:
     seed: int | None
     zero_row: int | None = None
     """A row that is zero instead, as an embedding table's padding row is."""
+    is_measured: bool = False
+    """Whether its parameters are those of a sample."""
 
     def encode(self, name: str, shape: tuple[int, ...]) -> str:
         """The JSON of the native initializer for one variable."""
@@ -153,7 +155,8 @@ def distribution_of(name: str, own: Any) -> Initializer | float:
     values = np.asarray(own)
     if values.min() == values.max():
         return values.flat[0].item()
-    return normal(float(values.mean(dtype="float64")), float(values.std(dtype="float64")))
+    found = normal(float(values.mean(dtype="float64")), float(values.std(dtype="float64")))
+    return replace(found, is_measured=True)
 
 
 def warm(

@@ -5,32 +5,26 @@ A table is ordinary variables, so it commits, saves and rolls back as any other 
 
 from __future__ import annotations
 
-import contextvars
 import dataclasses
+import json
 import math
-import zlib
-from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import conditions, dtypes, replicas
+from stepwise._graph import conditions, dtypes
 from stepwise._graph.arguments import as_int
-from stepwise._graph.graph import Implied
-from stepwise._graph.nodes import Scope, encode, watchers
+from stepwise._graph.lock import exclusive
+from stepwise._graph.nodes import encode, watchers
 from stepwise._graph.origin import graph_error
-from stepwise._graph.tensor import Tensor, emit_all
-from stepwise._graph.variable import Change
-from stepwise._ops.base import spec
+from stepwise._graph.tables import WAYS
+from stepwise._graph.tensor import emit_all
+from stepwise._graph.upkeep import NO_KEY, Lookup, Strays, Upkeep
 from stepwise.init import REPEAT, Columns, Import, Initializer, Warm
 
 __all__ = ["KeyCounts", "Keyed", "KeyedEmbedding", "key_slots"]
 
-WAYS = 8
-"""The rows in a bucket, any of which a key of that bucket may take."""
-NO_KEY = -0x6B1D_53C7_90AE_24F9
-"""What a row's key is until it is first taken, as in the kernels."""
 _SIGHTING_WORDS = 16
 _MOST_SIGHTINGS = 4095
 
@@ -57,12 +51,6 @@ class KeyCounts(NamedTuple):
     """A key that is due and finds no room counts once in each such step. If this grows, grow the table."""
 
 
-class _Lookup(NamedTuple):
-    slots: Tensor
-    """That of an absent key is `NO_KEY`, which as a slot reads zeroes and writes nothing."""
-    keys: Tensor
-
-
 class KeyedEmbedding:
     """A row for each key that has been admitted. Any other key gives zeroes, and gets no gradient.
 
@@ -84,6 +72,7 @@ class KeyedEmbedding:
         dtype: The type of its values.
     """
 
+    @exclusive
     def __init__(
         self,
         graph: sw.Graph,
@@ -119,12 +108,13 @@ class KeyedEmbedding:
         self._used = self._part("used", (self.capacity,), "int32")
         self._sightings = self._part("sightings", (self._buckets, _SIGHTING_WORDS), "int32")
         self._step, *self._counts = (self._part(it, (), "int64") for it in ("step", *KeyCounts._fields))
-        for record in (self._used, self._sightings, self._step, *self._counts):
+        self._reused = self._part("reused", (), "int64")
+        for record in (self._used, self._sightings, self._step, self._reused, *self._counts):
             record._used_as("State")
         graph._warm_starts.attached[self.keys.name] = True
-        self._lookups: list[_Lookup] = []
         graph._gradient_nodes[self.weight] = []
-        graph._implied += [_Upkeep(self), _Strays(self)]
+        self._upkeep = graph._upkeeps[name] = Upkeep(self)
+        graph._implied += [self._upkeep, Strays(self._upkeep)]
 
     def __repr__(self) -> str:
         return f"KeyedEmbedding({self.name!r}, capacity={self.capacity}, width={self.width})"
@@ -144,6 +134,7 @@ class KeyedEmbedding:
         """The type of its values."""
         return self.weight.dtype
 
+    @exclusive
     def __call__(self, keys: Any) -> sw.Tensor:
         """The row of each key, shaped as `keys` and then a row."""
         if conditions.in_loop.get() or watchers.get():
@@ -154,7 +145,7 @@ class KeyedEmbedding:
         keys = keys.astype("int64")
         keys = keys if self.padding is None else sw.where(keys == self.padding, NO_KEY, keys)
         [slots] = emit_all(encode({"FindKeys": self.keys._index}), [keys])
-        self._lookups.append(_Lookup(slots, keys))
+        self._upkeep.lookups.append(Lookup(slots, keys))
         return self.weight._lookup(slots)
 
     __getitem__ = __call__
@@ -164,7 +155,7 @@ class KeyedEmbedding:
         return KeyCounts(*map(int, session.compile(self._counts).run().value))
 
     def _first_values(self, init: Any) -> tuple[Any, Any]:
-        """What the variable is declared with, and what a row starts as when it is taken again."""
+        """What the variable is declared with, and what a row starts as when it is taken."""
         fresh: Any = sw.init.normal(std=1 / math.sqrt(self.width))
         if isinstance(init, Warm):
             init = init(self.name, fresh)
@@ -181,53 +172,12 @@ class KeyedEmbedding:
         is_file = "File" in init.source(self.name)
         return dataclasses.replace(init, rest=None if is_file else REPEAT), fresh
 
-    def _part(self, name: str, shape: tuple[int, ...], dtype: str, init: int = 0) -> sw.Variable:
+    def _part(self, name: str, shape: tuple[int, ...], dtype: str, init: float = 0) -> sw.Variable:
         shards = min(self.weight.shards, shape[0]) if shape else 1
         with self.graph.place(near=self.weight):
             return self.graph.variable(
                 f"{self.name}/{name}", shape, dtype, init, shards, False, self.weight.copies
             )
-
-    def _trained(self) -> list[sw.Variable]:
-        """The values, and whatever state optimizers keep for each row."""
-        own = {it.name for it in (self.keys, self._used, self._sightings)}
-        state = (it for name, it in self.graph.variables.items() if name.startswith(f"{self.name}/"))
-        return [self.weight, *(it for it in state if it.shape[:1] == (self.capacity,) and it.name not in own)]
-
-    def _upkeep(self, lookups: list[_Lookup], changes: list[Change]) -> list[sw.Update]:
-        """The updates that follow an optimizer's `changes`, so that none reaches a row's next key."""
-        keys = _together([it.keys for it in lookups])
-        ones = (keys == keys).astype("int32")
-        absent, times, homes = emit_all(encode({"AbsentKeys": self.keys._index}), [keys, ones])
-        none = self.graph.constant(np.zeros((0, 0), "int32"))
-        used = none if self.evict_idle is None else self._used[homes[:, None] * WAYS + np.arange(WAYS)]
-        sightings = none if self.admit_after == 1 else self._sightings[homes]
-        rule = spec(
-            "admit_keys",
-            buckets=self._buckets,
-            admit_after=self.admit_after,
-            evict_idle=self.evict_idle or 0,
-            halve_every=self.halve_every,
-        )
-        changed, keys, sightings, taken, reused, evicted, refused = emit_all(
-            rule, [absent, times, homes, self.keys[homes], used, sightings, self._step]
-        )
-        now = self._step.astype("int32")
-        # A sparse update's ids are at the shards already. A dense one may have changed rows that had no key.
-        sparse = [it.ids for it in changes if it.ids is not None]
-        is_dense = len(sparse) < len(changes)
-        trained = [_joined(it.slots) for it in lookups] if is_dense else dict.fromkeys(sparse)
-        # So may a dense one of another step.
-        has_dense = any(it.ids is None for variable in self._trained() for it in variable._changes)
-        stale = taken if has_dense else reused
-        return [
-            self._step.add(1),
-            self.keys.scatter_assign(changed, keys),
-            *([] if self.admit_after == 1 else [self._sightings.scatter_assign(homes, sightings)]),
-            *(self._used.scatter_assign(ids, sw.where(ids < 0, now, now)) for ids in (*trained, taken)),
-            *(it.add(sw.size(x, 0)) for it, x in zip(self._counts, (taken, evicted, refused), strict=True)),
-            *(it.scatter_assign(stale, self._fresh_rows(it, sw.size(stale, 0))) for it in self._trained()),
-        ]
 
     def _fresh_rows(self, variable: sw.Variable, count: Any) -> Any:
         init = self._fresh if variable is self.weight else self.graph._warm_starts.own.get(variable.name)
@@ -239,87 +189,20 @@ class KeyedEmbedding:
         if not isinstance(init, Initializer):
             return init
         draw = sw.random.uniform if init.distribution == "Uniform" else sw.random.normal
-        seed = zlib.crc32(init.encode(variable.name, variable.shape).encode())
-        shape, parameters = (count, *variable.shape[1:]), init.parameters(variable.shape).values()
+        seed = json.loads(init.encode(variable.name, variable.shape))[init.distribution]["seed"]
+        parameters = [
+            self._measured(name, value).astype(variable.computed_dtype) if init.is_measured else value
+            for name, value in init.parameters(variable.shape).items()
+        ]
+        shape = (count, *variable.shape[1:])
         return draw(shape, *parameters, seed=seed, counter=self._step, dtype=variable.computed_dtype)
 
-
-class _Upkeep(Implied):
-    """A step that trains a table also counts, admits and evicts the keys that it trains with."""
-
-    def __init__(self, table: KeyedEmbedding) -> None:
-        self._table = table
-        self._made: dict[tuple[int, ...], list[sw.Update]] = {}
-        self._own: set[int] = set()
-        """The nodes of those updates."""
-
-    def _changes(self) -> list[Change]:
-        made = (change for variable in self._table._trained() for change in variable._changes)
-        return [change for change in made if change.node not in self._own]
-
-    def spans(self) -> list[range]:
-        return [range(change.node, change.node + 1) for change in self._changes()]
-
-    def effects(self, used: Sequence[int]) -> list[Any]:
-        table, nodes, every = self._table, self._table.graph._nodes, self._changes()
-        changes = [every[position] for position in used]
-        roots = [change.node for change in changes]
-        if (key := (len(table._trained()), *roots)) not in self._made:
-            spans = [(it.slots._node, it.slots._node + 1) for it in table._lookups]
-            is_used = nodes.native.uses([], roots, spans)
-            lookups = [it for it, trains in zip(table._lookups, is_used, strict=True) if trains]
-            with nodes.scoped(**Scope()._asdict()):
-                self._made[key] = (
-                    contextvars.Context().run(table._upkeep, lookups, changes) if lookups else []
-                )
-            self._own.update(node for update in self._made[key] for node in update._members)
-        return self._made[key]
-
-
-class _Strays(Implied):
-    """Refuses a step that keeps a table's gradients by row in a variable that is not named after it.
-
-    Such a step would admit no key, and a row's next key would get what was kept for its last.
-    """
-
-    def __init__(self, table: KeyedEmbedding) -> None:
-        self._table = table
-
-    def _changes(self) -> list[tuple[str, Change]]:
-        graph, rows = self._table.graph, (self._table.capacity,)
-        alike = {name: it for name, it in graph.variables.items() if it.shape[:1] == rows}
-        # Clipping takes one table's gradient into the updates of all.
-        others = (it for it in alike.values() if it.name not in graph._state_writers)
-        others = (it for it in others if it not in graph._gradient_nodes)
-        loose = (it for it in others if not any(it.name.startswith(f"{name}/") for name in alike))
-        return [(it.name, change) for it in loose for change in it._changes]
-
-    def spans(self) -> list[range]:
-        return [range(change.node, change.node + 1) for _, change in self._changes()]
-
-    def effects(self, used: Sequence[int]) -> list[Any]:
-        table, every = self._table, self._changes()
-        gradients = [(node, node + 1) for node in table.graph._gradient_nodes[table.weight]]
-        for name, change in (every[position] for position in used):
-            if any(table.graph._nodes.native.uses([], [change.node], gradients)):
-                raise graph_error(
-                    table._operation,
-                    f"{name!r} keeps its gradients by row, and rows change keys. Name that variable "
-                    f"'{table.name}/...', so that it is kept with the table's rows",
-                )
-        return []
-
-
-def _joined(x: sw.Tensor) -> sw.Tensor:
-    return x.ravel() if x.replicas is None else replicas.join(x.ravel())
-
-
-def _together(keys: list[sw.Tensor]) -> sw.Tensor:
-    """A lone lookup keeps its very keys, so that they travel to their shards only once."""
-    if len(keys) == 1:
-        return keys[0]
-    are_alike = len({it.replicas for it in keys}) == 1
-    return sw.concatenate([it.ravel() if are_alike else _joined(it) for it in keys])
+    def _measured(self, name: str, value: float) -> sw.Variable:
+        """Such a number differs in each process. As a constant, it would make a resumed step other work."""
+        if (full := f"{self.name}/fresh_{name}") not in self.graph.variables:
+            self._part(f"fresh_{name}", (), "float64", value)._used_as("State")
+            self.graph._warm_starts.unsteady.add(full)
+        return self.graph.variables[full]
 
 
 def _as_keys(keys: Any, operation: str) -> np.ndarray:

@@ -27,6 +27,7 @@ import stepwise as sw
 from stepwise._graph import conditions, delays, replicas
 from stepwise._graph.arguments import as_int
 from stepwise._graph.habits import refuse_foreign_keywords
+from stepwise._graph.lock import exclusive
 from stepwise._graph.nodes import Scope, setting
 from stepwise._graph.origin import graph_error
 
@@ -226,6 +227,7 @@ class Optimizer:
         """The updates to one variable and its state, given the gradient of `rows`."""
         raise NotImplementedError
 
+    @exclusive
     def minimize(
         self,
         loss: sw.Tensor,
@@ -270,6 +272,7 @@ class Optimizer:
         )
         return sw.group(update, _checked_loss(loss, list(gradients))) if check_finite else update
 
+    @exclusive
     def apply_gradients(
         self,
         pairs: Iterable[tuple[sw.Tensor | sw.SparseRows | None, sw.Variable]],
@@ -344,19 +347,20 @@ class Optimizer:
         fresh = stages.distinct(fresh)
         due = stages.advance(fresh, rate, tag, after)
         effects = self._applied_when_due(variable, due, writer, checks, isinstance(rate, sw.Tensor))
-        delays.attribute_to_rows(effects, fresh.ids)
+        delays.attribute_to_rows(variable.graph, effects, fresh.ids)
         return (
             [*effects, delays.check_can_wait(fresh.values, f"the gradient of {variable.name!r}")]
             if checks
             else effects
         )
 
+    @exclusive
     def _drain(self, variable: sw.Variable, tag: int, checks: bool, backlog: delays.Backlog) -> sw.Update:
         def make() -> sw.Update:
             due = delays.Stages(variable, backlog.stages, min(backlog.tags) < 0).drain()
             varies = backlog.tags != {tag} or isinstance(getattr(self, "learning_rate", None), sw.Tensor)
             effects = self._applied_when_due(variable, due, object(), checks, varies)
-            delays.attribute_to_rows(effects, due.gradient.ids)
+            delays.attribute_to_rows(variable.graph, effects, due.gradient.ids)
             return sw.group(effects)
 
         with variable._nodes.scoped(**Scope()._asdict()):

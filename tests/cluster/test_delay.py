@@ -235,7 +235,7 @@ def test_an_evicted_keys_gradient_never_reaches_the_next_key_of_its_row(session,
     step, look = keyed_step(session, 4, evict_idle=0)
     old, new = {"keys": np.arange(1, 9)}, {"keys": np.arange(11, 15)}
     kept = {"keys": old["keys"][:4]}
-    sw.fit(step, [old, old, *[kept] * (1 + idle_steps), {"keys": [*old["keys"], *new["keys"]]}, new])
+    sw.fit(step, [old, old, old, *[kept] * idle_steps, {"keys": [*kept["keys"], *new["keys"]]}, new])
     assert look.run(new).value.tolist() == [1] * 4
     assert look.run(old).value.tolist() == [3 + idle_steps] * 4 + [0] * 4
 

@@ -12,6 +12,7 @@ from typing import Any
 from stepwise._graph import conditions, dtypes, rehearsals, trees
 from stepwise._graph.bodies import Carried, Parameter, Scanned, emit_cond, emit_scan, emit_while
 from stepwise._graph.conditions import as_condition, when
+from stepwise._graph.lock import exclusive
 from stepwise._graph.nodes import Watcher, setting, watchers
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor
@@ -20,6 +21,7 @@ from stepwise._ops.base import Like, cast, constant, promoted, tensor
 from stepwise._ops.creation import arange
 
 
+@exclusive
 def cond(pred: Like, true_fn: Callable[..., Any], false_fn: Callable[..., Any], *operands: Any) -> Any:
     """`true_fn(*operands)` if the boolean scalar holds, or else `false_fn(*operands)`. Only that one runs.
 

@@ -104,17 +104,28 @@ def check_can_wait(values: Tensor, what: str) -> Tensor:
     return sw.check_finite(values * _HEADROOM[values.dtype.name], message)
 
 
-def attribute_to_rows(effects: list[Any], ids: Tensor | None) -> None:
-    """Has a table by key take these updates to train these rows, whichever ones they clear or apply."""
+def attribute_to_rows(graph: sw.Graph, effects: list[Any], ids: Tensor | None) -> None:
+    """Has a table by key take these updates to train these rows, whichever ones they clear or apply.
+
+    They do so under the present condition, whether or not a gradient is due.
+    """
+    condition = conditions.current.get()
+    ids = ids if ids is None or condition is None else conditions.once_if(condition, ids)
     for update in effects:
-        if ids is not None and ids.graph is not None and isinstance(update, Update):
-            for node, (name, _) in update._changes.items():
-                changes = ids.graph.variables[name]._changes
-                is_stage = ids.graph.variables[name]._role == "Sparse"
-                changes[:] = [
-                    it._replace(ids=ids) if it.node == node and (is_stage or it.ids is not None) else it
-                    for it in changes
-                ]
+        for node, (name, _) in update._changes.items() if isinstance(update, Update) else ():
+            variable = graph.variables[name]
+            for position, it in enumerate(variable._changes):
+                if it.node == node:
+                    rows = ids if variable._role == "Sparse" or it.ids is not None else None
+                    variable._changes[position] = it._replace(ids=rows, condition=condition)
+
+
+def is_empty_stage(variable: Variable) -> Tensor | bool:
+    """Whether it is a stage of a variable for which no gradient is pending."""
+    owner, _, part = variable.name.rpartition("/")
+    record = variable.graph.variables.get(owner + RECORD)
+    is_stage = variable._role is not None and part.startswith("pending_")
+    return record is not None and is_stage and (sw.identity(record)[1::2] == 0).all()
 
 
 def _at(vector: Tensor, position: int) -> Tensor:

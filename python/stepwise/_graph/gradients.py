@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any, cast
 
 import stepwise as sw
+from stepwise._graph.lock import exclusive
 from stepwise._graph.nodes import host
 from stepwise._graph.origin import graph_error, user_line
 from stepwise._graph.tensor import Tensor
@@ -69,6 +70,7 @@ def grad(y: Tensor, xs: Any) -> Any:
     return [zeros_like(x) if g is None else g for x, g in zip(xs, grad_or_none(y, xs), strict=True)]
 
 
+@exclusive
 def grad_or_none(y: Tensor, xs: Sequence[Tensor]) -> list[Gradient | None]:
     """As `grad`, but with None where `y` does not depend on an `x`."""
     for operand in (y, *xs):

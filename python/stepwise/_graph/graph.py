@@ -15,6 +15,7 @@ from stepwise._graph import dtypes
 from stepwise._graph.arguments import as_int, as_lengths
 from stepwise._graph.delays import Training
 from stepwise._graph.hashed_tables import refuse_other_hashes
+from stepwise._graph.lock import exclusive
 from stepwise._graph.nodes import Nodes, Scope, ambient, encode, native_type, setting, watchers
 from stepwise._graph.optimizer_state import StateWriters
 from stepwise._graph.origin import graph_error, user_line
@@ -30,6 +31,7 @@ CARRIED_BYTES = 16 << 20
 SMALL_BYTES = 4 << 10
 
 if TYPE_CHECKING:
+    from stepwise._graph.upkeep import Upkeep
     from stepwise.data import Dataset
 
 
@@ -89,6 +91,8 @@ class Graph:
         """What optimizers have been asked to minimize."""
         self._gradient_nodes: dict[Tensor, list[int]] = {}
         """For each table by key, the node of each gradient that has been taken of its rows."""
+        self._upkeeps: dict[str, Upkeep] = {}
+        """That of each table by key."""
         self._state_writers = StateWriters(self._nodes)
         self._trainings: list[Training] = []
         self._implied: list[Implied] = []
@@ -104,6 +108,7 @@ class Graph:
     def __repr__(self) -> str:
         return f"Graph({len(self._nodes.native)} operations, {len(self.variables)} variables)"
 
+    @exclusive
     def input(self, name: str, shape: int | Sequence[int | None], dtype: Any = "float32") -> Tensor:
         """A tensor that is fed to each step under `name`. A length of None may differ from step to step.
 
@@ -130,6 +135,7 @@ class Graph:
         dtype = None if dtype is None else dtypes.as_dtype(dtype, "constant", stored=True)
         return constant(value, dtype, "constant", self._nodes)
 
+    @exclusive
     def variable(
         self,
         name: str,

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import itertools
 import json
+import threading
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -18,6 +19,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from stepwise import _core
+from stepwise._graph.lock import building
 from stepwise._graph.origin import graph_error, user_line
 
 if TYPE_CHECKING:
@@ -99,7 +101,7 @@ class Nodes:
     def __init__(self, graph: Graph | None) -> None:
         self.graph = graph
         self.native = _core.Graph()
-        self.scope: Scope | None = None
+        self._thread = threading.local()
         # The nodes here that began in a draft, both ways round. In a draft, that is all of them.
         self._draft: dict[int, _DraftNode] = {}
         self._copies: dict[_DraftNode, int] = {}
@@ -109,6 +111,11 @@ class Nodes:
         self._outside: set[int] = set()
         # Drafts that meet become one.
         self.moved: tuple[Nodes, int] | None = None
+
+    @property
+    def scope(self) -> Scope | None:
+        """That of the blocks which this thread is in."""
+        return getattr(self._thread, "scope", None)
 
     def add(self, op: Operation, inputs: list[Value], origin: str | None = None) -> Described:
         """Appends a node in the current scope."""
@@ -125,7 +132,8 @@ class Nodes:
         return described
 
     def _append(self, op: Operation, inputs: list[Value], scope: Scope | None, origin: str) -> Described:
-        described = self.native.add(op, inputs, scope, origin)
+        with building:
+            described = self.native.add(op, inputs, scope, origin)
         for watcher in watchers.get():
             watcher.first_nodes.setdefault(self, described[0])
         return described
@@ -172,11 +180,11 @@ class Nodes:
     def scoped(self, **changes: Any) -> Iterator[None]:
         """Changes some fields of the scope for the length of a block."""
         outer = self.scope
-        self.scope = (outer or Scope())._replace(**changes)
+        self._thread.scope = (outer or Scope())._replace(**changes)
         try:
             yield
         finally:
-            self.scope = outer
+            self._thread.scope = outer
 
     def value(self, tensor: Tensor) -> Value:
         """The tensor's place among these nodes. A draft is brought in first."""

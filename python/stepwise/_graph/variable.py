@@ -11,6 +11,7 @@ import numpy as np
 
 import stepwise as sw
 from stepwise._graph import conditions, dtypes, replicas, rounding
+from stepwise._graph.lock import exclusive
 from stepwise._graph.nodes import Described, Nodes, encode
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit, emit_all, widened
@@ -31,6 +32,8 @@ class Change(NamedTuple):
     ids: Tensor | None
     """Its rows, unless it is of all."""
     adds: bool
+    condition: Tensor | None
+    """What must hold for it to apply."""
 
 
 class Variable(Tensor):
@@ -110,6 +113,7 @@ class Variable(Tensor):
     def _lookup(self, rows: Any) -> Tensor:
         return widened(emit(encode({"Lookup": self._index}), [self._ids(rows, "gather from")], self._nodes))
 
+    @exclusive
     def assign(self, value: Any) -> Update:
         """Makes it `value`, which is broadcast to its shape."""
         value = self._whole(value, "assign to")
@@ -152,6 +156,7 @@ class Variable(Tensor):
             self._nodes.distinct_ids.add(self._nodes.value(ids))
         return self._update("ScatterAdd", ids, values)
 
+    @exclusive
     def _update(self, kind: str, *operands: Tensor) -> Update:
         if conditions.in_loop.get():
             raise graph_error(f"update of {self.name!r}", "a loop cannot update: carry the value out of it")
@@ -162,7 +167,8 @@ class Variable(Tensor):
             native, operands, counting = rounding.as_assignment(self, kind, operands)
         inputs = [self._nodes.value(operand) for operand in operands]
         node, _, _ = self._nodes.add(encode({"Update": [self._index, native]}), inputs)
-        self._changes.append(Change(node, operands[0] if kind.startswith("Scatter") else None, adds))
+        ids = operands[0] if kind.startswith("Scatter") else None
+        self._changes.append(Change(node, ids, adds, conditions.current.get()))
         update = Update(
             self._nodes, [node, *(counting._members if counting else ())], f"{kind} to {self.name!r}"
         )

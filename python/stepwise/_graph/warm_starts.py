@@ -46,6 +46,8 @@ class WarmStarts:
         """The number or the random initializer that each variable has apart from a source, if it has one."""
         self.attached: dict[str, bool] = {}
         """The variables that follow another even if state does not, and whether its source must have them."""
+        self.unsteady: set[str] = set()
+        """The variables whose first values differ in each process. They never come from a source."""
 
     def __contains__(self, name: str) -> bool:
         return name in self._imports
@@ -155,7 +157,7 @@ class WarmStarts:
 
     def _plan(self, name: str) -> _Plan | None:
         variable, start = self._graph.variables[name], self._imports.get(name)
-        if start is None and name in self._bookkeeping:
+        if start is None and name in self._bookkeeping and name not in self.unsteady:
             if (leader := self._leader(name)) is not None:
                 return self._following(variable, leader)
             if self._default is not None and not self._counts_one_run(name):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import json
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -11,7 +12,9 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._graph import dtypes, rounding
+from stepwise._graph.delays import Training, trainings_in
 from stepwise._graph.gradients import SparseRows
+from stepwise._graph.lock import exclusive
 from stepwise._graph.nodes import PARAMETER, Nodes, Value, host
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Shape, Tensor
@@ -74,6 +77,13 @@ class BuiltStep:
     """In the native step's order: a mapping's keys, or else 0, 1, 2 and so on."""
     resets: frozenset[str]
     """The variables of the metrics that it resets whenever it runs."""
+    trainings: Sequence[Training] = ()
+    """What its optimizers do to each variable."""
+
+    @functools.cached_property
+    def declared(self) -> list[str]:
+        """The names of its variables."""
+        return [name for name, _ in self.native.outline()[0]]
 
     @property
     def held_arrays(self) -> dict[str, np.ndarray]:
@@ -101,6 +111,7 @@ class BuiltStep:
         return [feed.pick(feeds) for feed in self.feeds]
 
 
+@exclusive
 def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str] = ()) -> BuiltStep:
     """Prunes a graph to one step, or raises `GraphError`.
 
@@ -123,7 +134,10 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     if nodes.graph is not None:
         rounding.refuse_additions_that_undo(nodes, fed_values, roots + computed)
         roots += nodes.graph._state_writers.checks(fed_values, roots + computed)
-    native = nodes.native.prune(fed_values, fetched, roots, _plotted(nodes, fetches, bool(effects)))
+    plotted = _plotted(nodes, fetches, bool(effects))
+    native = nodes.native.prune(fed_values, fetched, roots, plotted)
+    if indexes := _lacking_indexes(nodes, native):
+        native = nodes.native.prune(fed_values, fetched, roots + indexes, plotted)
     native = native if nodes.graph is None else nodes.graph._warm_starts.apply(native)
     for check in () if nodes.graph is None else nodes.graph._write_checks:
         check(dict.fromkeys(native.updated_variables()))
@@ -139,7 +153,16 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         for position, (name, origin) in enumerate(native.inputs())
     )
     resets = _resets(nodes, fed_values, roots + computed)
-    return BuiltStep(native, nodes.graph, feeds, tuple(fetches), resets)
+    trainings = trainings_in(nodes.graph, roots + computed)
+    return BuiltStep(native, nodes.graph, feeds, tuple(fetches), resets, trainings)
+
+
+def _lacking_indexes(nodes: Nodes, step: _core.Step) -> list[int]:
+    """A table by key is known by its index, so neither is made alone. These reads move no data."""
+    tables = [] if nodes.graph is None else [it.table for it in nodes.graph._upkeeps.values()]
+    names = {name for name, _ in step.outline()[0]} if tables else set()
+    halved = [it for it in tables if (it.name in names) != (it.keys.name in names)]
+    return [(it.keys if it.name in names else it.weight)._node for it in halved]
 
 
 def _resets(nodes: Nodes, fed: list[Any], roots: list[int]) -> frozenset[str]:

@@ -12,10 +12,10 @@ from stepwise._graph.arguments import as_int
 from stepwise._graph.graph import Graph
 from stepwise._graph.hashed_tables import RECORD, hashes_in
 from stepwise._graph.origin import graph_error
+from stepwise._graph.tables import KEYS, is_by_key, parts_of
 from stepwise._graph.variable import Variable
 from stepwise._session.records import VariableInfo
 from stepwise.init import REPEAT, from_checkpoint
-from stepwise.keyed import WAYS
 
 _MOST_FACTOR = 4096
 
@@ -29,6 +29,12 @@ class Growth(NamedTuple):
 
     def shape(self, info: VariableInfo) -> tuple[int, ...]:
         return (self.reserved + (info.shape[0] - self.reserved) * self.factor, *info.shape[1:])
+
+    def shards(self, info: VariableInfo) -> int:
+        """What has a line for each bucket has its table's shards, as far as there are buckets for them."""
+        table = self.variables[0]
+        is_capped = info.shards == info.shape[0] < table.shape[0]
+        return max(info.shards, min(table.shards, self.shape(info)[0])) if is_capped else info.shards
 
     def repeat(self, value: np.ndarray) -> np.ndarray:
         return np.concatenate([value, *[value[self.reserved :]] * (self.factor - 1)])
@@ -45,7 +51,7 @@ class Growth(NamedTuple):
             name, copies = self.stand_in(info.name), 1 + min(1, max(map(len, info.standbys), default=0))
             with graph.place(near=made[0] if made else None):
                 made.append(
-                    graph.variable(name, self.shape(info), info.dtype, init, info.shards, copies=copies)
+                    graph.variable(name, self.shape(info), info.dtype, init, self.shards(info), copies=copies)
                 )
         return [it._used_as("Unknown") for it in made]
 
@@ -80,10 +86,10 @@ def followers(
     table: VariableInfo, variables: list[VariableInfo]
 ) -> tuple[list[VariableInfo], list[VariableInfo]]:
     """The variables `NAME/...` with a row for each of a table's rows, and those with one for each bucket."""
-    state = {it.name.removeprefix(table.name): it for it in variables if it.name.startswith(f"{table.name}/")}
+    named = {it.name: it for it in variables}
+    state = parts_of(table.name, named)
     state = {part: it for part, it in state.items() if not f"{part}/".startswith(f"{RECORD}/")}
     state.pop(delays.RECORD, None)
-    keys = state["/keys"].shape if "/keys" in state else ()
-    is_keyed = len(keys) == 2 and keys[1] == WAYS and (keys[0] * WAYS,) == table.shape[:1]
-    by_bucket = [state[part] for part in ("/keys", "/sightings") if is_keyed and part in state]
+    is_keyed = is_by_key(table.name, named)
+    by_bucket = [state[part] for part in (KEYS, "/sightings") if is_keyed and part in state]
     return [it for it in state.values() if it.shape[:1] == table.shape[:1]], by_bucket

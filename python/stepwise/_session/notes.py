@@ -28,6 +28,8 @@ class Notes:
     """The key of the last step that was submitted to reset each metric. Its answer may be yet to come."""
     drops: set[str] = field(default_factory=set)
     """The variables that it has dropped, unless a loss that it has acknowledged brought them back."""
+    row_state: set[str] = field(default_factory=set)
+    """The state of tables by key that its steps declare."""
     refused: dict[str, int] = field(default_factory=dict)
     """For a loop's prefix, the generation of the last loss that undid steps which it cannot run again."""
     waived: dict[str, Loss] = field(default_factory=dict)

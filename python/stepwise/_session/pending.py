@@ -4,8 +4,8 @@ from __future__ import annotations
 
 from typing import TYPE_CHECKING
 
-from stepwise._graph.delays import RECORD, RECORD_SHAPE, Backlog, Training, trainings_in
-from stepwise._graph.update import Update, effect_nodes
+from stepwise._graph.delays import RECORD, RECORD_SHAPE, Backlog, Training
+from stepwise._graph.update import Update
 
 if TYPE_CHECKING:
     from stepwise._session.snapshot import Snapshot
@@ -14,10 +14,7 @@ if TYPE_CHECKING:
 
 def trainings_of(step: CompiledStep) -> list[Training]:
     """What the step's optimizers do to each variable."""
-    graph = step._plain.built.graph
-    return trainings_in(
-        graph, (node for it in step._updates if graph for node in effect_nodes(graph._nodes, it))
-    )
+    return list(step._plain.built.trainings)
 
 
 def own_drain(step: CompiledStep) -> tuple[list[Update], int]:

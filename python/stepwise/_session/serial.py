@@ -415,7 +415,8 @@ class SerialSession(Session):
         with self._turn(changes=True):
             graph, grown, arrays = Graph(), self._open.copy(), {}
             for info in wanted.variables:
-                graph.variable(info.name, wanted.shape(info), info.dtype, from_checkpoint(""), info.shards)
+                shape, shards = wanted.shape(info), wanted.shards(info)
+                graph.variable(info.name, shape, info.dtype, from_checkpoint(""), shards)
                 arrays[info.name] = wanted.repeat(grown.read(info.name, None))
                 grown.drop_variable(info.name)
             grown.declare(build_step(list(graph.variables.values())).native.with_values(dict(arrays)))

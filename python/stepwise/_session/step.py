@@ -13,6 +13,8 @@ import numpy as np
 
 from stepwise import _core
 from stepwise._graph.graph import warn_of_unused_initializers
+from stepwise._graph.lock import exclusive
+from stepwise._graph.tables import KEYS
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
 from stepwise._session import claims, evaluations, running, sources
@@ -72,6 +74,13 @@ def after_making_variables() -> Iterator[None]:
         pass
 
 
+@exclusive
+def _row_state(built: BuiltStep) -> set[str]:
+    """What its graph now keeps for each row of the tables by key that a step uses."""
+    upkeeps = {} if built.graph is None else built.graph._upkeeps
+    return {it.name for name in upkeeps.keys() & built.declared for it in upkeeps[name].state()}
+
+
 class Variant:
     """A step pruned for one set of fed tensors, and the session's handle on it."""
 
@@ -85,6 +94,7 @@ class Variant:
         self._moved = [data.name for data in datasets if data.position.name in self.updated]
         self.handle, self.explanation = session._compile(sources.pinned(session, built), placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
+        session._notes.row_state.update(_row_state(built).intersection(built.declared))
         self.unchecked: Explanation | None = self.explanation
         """The compile's answer, which says more than later ones, until the checks have passed."""
         with after_making_variables():
@@ -115,7 +125,8 @@ class Variant:
         graph = self.built.graph
         assert graph is not None, "a step that has variables is of a graph"
         is_older = graph._older_initializers.get(name)
-        is_harmless = name in graph._side_effects or graph._warm_starts.goes_on(name, session.workspace)
+        is_harmless = name in graph._side_effects or name in graph._warm_starts.unsteady
+        is_harmless = is_harmless or graph._warm_starts.goes_on(name, session.workspace)
         return is_harmless or (is_older is not None and is_older(session, self.built))
 
 
@@ -142,6 +153,7 @@ class CompiledStep:
         self._fed = (feed,) if isinstance(feed, (Tensor, str)) else tuple(feed)
         self._plain = self._compile(self._fed)
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
+        self._row_state_seen = 0
         self._kind = self._kind_of_key()
         self._lookalikes = self._possible_lookalikes()
         self._lookalikes_as_of = session._notes.acknowledged, session._notes.passes_recorded
@@ -350,6 +362,7 @@ class CompiledStep:
         feeds = {} if feeds is None else feeds
         if not isinstance(feeds, Mapping):
             raise TypeError(f"feeds must be a dict from inputs to arrays, not {type(feeds).__name__}")
+        self._follow_row_state()
         variant = self._variant(self._plain.built.fed_intermediates(feeds))
         variant.check(self.session)
         return Work(variant, _core.Feeds(variant.built.native, variant.built.order_feeds(feeds)))
@@ -360,12 +373,24 @@ class CompiledStep:
         if not extra:
             return self._plain
         if extra not in self._variants:
-            try:
-                self._variants[extra] = self._compile((*self._fed, *extra))
-            except OutcomeUnknown as error:
-                # It declares no variable that the plain step does not, and the step has not been sent.
-                raise Unavailable(f"the step could not be compiled for these feeds: {error}") from error
+            self._variants[extra] = self._compile_again((*self._fed, *extra))
         return self._variants[extra]
+
+    def _follow_row_state(self) -> None:
+        """A step that admits keys must also reset the state that the session's later steps have added."""
+        known, built = self.session._notes.row_state, self._plain.built
+        if (count := len(known)) != self._row_state_seen and built.graph is not None:
+            admitting = tuple(it.removesuffix("keys") for it in self._plain.updated if it.endswith(KEYS))
+            if any(it.startswith(admitting) for it in (_row_state(built) & known).difference(built.declared)):
+                self._plain, self._variants = self._compile_again(self._fed), {}
+            self._row_state_seen = count
+
+    def _compile_again(self, fed: Iterable[Any]) -> Variant:
+        try:
+            return self._compile(fed)
+        except OutcomeUnknown as error:
+            # It declares no variable that the session has not made, and the step has not been sent.
+            raise Unavailable(f"the step could not be compiled for these feeds: {error}") from error
 
     def _submit(self, work: Work, key: str) -> Future[Result]:
         variant, session = work.variant, self.session

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import inspect
 import os
-import threading
 import zlib
 from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
@@ -13,6 +12,7 @@ import numpy as np
 
 import stepwise as sw
 from stepwise._graph import dtypes
+from stepwise._graph.lock import building
 from stepwise._graph.origin import graph_error
 from stepwise.torch import _keyed
 from stepwise.torch._padding import OldPadding, draws_as_before
@@ -26,7 +26,7 @@ if TYPE_CHECKING:
     from stepwise._session.snapshot import Snapshot
 
 # Tracing swaps a module's weights and modes and patches PyTorch, so two threads must not do it at once.
-_TRACING = threading.RLock()
+_TRACING = building
 
 
 def load(

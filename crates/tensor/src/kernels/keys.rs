@@ -242,7 +242,7 @@ impl<'a> Counters<'a> {
     /// Gives a key's count, and frees its counter.
     fn take(&mut self, key: i64) -> u64 {
         let tag = Self::tag_of(key);
-        let own = self.0.iter_mut().find(|counter| Self::tag_in(**counter) == tag);
+        let own = self.0.iter_mut().find(|it| Self::tag_in(**it) == tag && Self::count_in(**it) > 0);
         own.map_or(0, |counter| Self::count_in(std::mem::take(counter)).into())
     }
 
