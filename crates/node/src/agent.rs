@@ -207,6 +207,8 @@ impl AgentProcess {
         let now = Instant::now();
         if self.notice.has_just_come(now) {
             self.report(Report::Leaving);
+            self.agent.give_notice(self.notice.length);
+            self.speak();
         }
         if self.notice.is_over(now, self.reports.is_some(), self.slack.factor()) {
             return Ok(ControlFlow::Break(()));

@@ -14,7 +14,7 @@ use stepwise_protocol::control::Report;
 const LEADER_AWAITED: Duration = Duration::from_secs(3);
 
 pub(super) struct Notice {
-    length: Duration,
+    pub length: Duration,
     is_signalled: Arc<AtomicBool>,
     given_at: Option<Instant>,
     /// When the agent last had a leader, if it ever has.
@@ -29,8 +29,12 @@ impl Notice {
         if let Some(path) = &ready_file {
             let named =
                 |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-            std::fs::File::options().append(true).create(true).open(path).map_err(named)?;
-            std::fs::remove_file(path).map_err(named)?;
+            // Rule: the file itself never appears early, even for a moment. So its folder is tried with another name.
+            let trial = path.with_file_name(format!(".stepwise-{:x}", super::new_incarnation()?.0));
+            std::fs::write(&trial, "").and_then(|()| std::fs::remove_file(&trial)).map_err(named)?;
+            if path.symlink_metadata().is_ok() {
+                std::fs::remove_file(path).map_err(named)?;
+            }
         }
         Ok(Self {
             length,

@@ -274,8 +274,12 @@ impl TaskProcess {
         let mut has_dropped_steps = false;
         while let Some(message) = self.channel.receive()? {
             has_dropped_steps |= matches!(message, ToTask::Enter(..) | ToTask::Abort(_));
-            if matches!(message, ToTask::Enter(..)) {
-                self.bulk.note_new_epoch();
+            match message {
+                ToTask::Enter(..) => self.bulk.note_new_epoch(),
+                ToTask::Notice(_) => {
+                    self.bulk.take_all().into_iter().try_for_each(|it| self.carry_out(it))?
+                }
+                _ => {}
             }
             self.task.handle(message);
         }

@@ -2,6 +2,7 @@
 //!
 //! Unlike a save, neither has a time by which it should end. So they go at full speed, and rest whenever steps have lost more than
 //! their share of time. A long rest shows how steps go without them, so steps that are slow for another reason soon hold nothing back.
+//! The pieces from a machine that has been given notice do have such a time, and never come here.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -42,6 +43,11 @@ impl<T> Throttle<T> {
 
     pub fn push(&mut self, transfer: T) {
         self.waiting.push_back(transfer);
+    }
+
+    /// Gives all that waits, whatever that costs the steps.
+    pub fn take_all(&mut self) -> VecDeque<T> {
+        std::mem::take(&mut self.waiting)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -22,6 +22,13 @@ struct Usage {
     peak_with_replaced_bytes: u64,
 }
 
+/// How a plan's steps fit in its tasks' memory.
+pub(crate) struct MemoryFit {
+    pub most_in_flight: u32,
+    /// The most that one step holds on each task.
+    pub step_bytes: std::collections::BTreeMap<TaskId, u64>,
+}
+
 /// The order in which tasks prefer to run, and how many steps at once they then have room for.
 ///
 /// The most urgent work goes first, unless that leaves no room for a second step. A task runs whatever is ready, so it may hold
@@ -33,11 +40,13 @@ pub(crate) fn order_that_fits(
     placement: &Placement,
     net: &Net,
     by_urgency: Vec<u32>,
-) -> Result<(Vec<u32>, u32), GraphError> {
+) -> Result<(Vec<u32>, MemoryFit), GraphError> {
     let fit = |order: &[u32]| steps_that_fit(flow, cluster, placement, net, order);
-    let most = fit(&by_urgency)?;
-    let freeing = (most == 1).then(|| freeing_first(net, &by_urgency)).filter(|order| fit(order).is_ok());
-    Ok((freeing.unwrap_or(by_urgency), most))
+    let urgent = fit(&by_urgency)?;
+    let freeing = (urgent.most_in_flight == 1)
+        .then(|| freeing_first(net, &by_urgency))
+        .filter(|order| fit(order).is_ok());
+    Ok((freeing.unwrap_or(by_urgency), urgent))
 }
 
 /// `order`, except that work which frees as much as it makes follows at once on the last thing that it needs. The terms of a long
@@ -90,8 +99,8 @@ fn steps_that_fit(
     placement: &Placement,
     net: &Net,
     order: &[u32],
-) -> Result<u32, GraphError> {
-    let mut most = u64::from(u32::MAX);
+) -> Result<MemoryFit, GraphError> {
+    let (mut most, mut step_bytes) = (u64::from(u32::MAX), std::collections::BTreeMap::new());
     for (task, usage) in peaks(flow, net, order).into_iter() {
         let position = cluster.position(task).expect("a plan uses the cluster's tasks");
         let free_bytes = placement.free_bytes[position];
@@ -104,8 +113,9 @@ fn steps_that_fit(
             return Err(flow.graph.blame(usage.node, message));
         }
         most = most.min(free_bytes.checked_div(usage.peak_with_replaced_bytes).unwrap_or(most).max(1));
+        step_bytes.insert(task, usage.peak_with_replaced_bytes);
     }
-    Ok(most as u32)
+    Ok(MemoryFit { most_in_flight: most as u32, step_bytes })
 }
 
 fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {

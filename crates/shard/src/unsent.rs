@@ -53,6 +53,15 @@ impl Shard {
         self.unsent.take_if(|unsent| stream.is_none_or(|stream| stream == unsent.stream));
     }
 
+    /// How much the open stream's receiver lacks.
+    pub fn unsent_bytes(&self) -> usize {
+        match (&self.unsent, &self.sparse_rows) {
+            (None, _) => 0,
+            (Some(_), Some(_)) => self.value.bytes().len(),
+            (Some(unsent), None) => unsent.rows.count(0..self.value.rows()) * self.value.row_bytes(),
+        }
+    }
+
     /// Takes about `bytes` of the unsent rows from `start` on, or `None` if this is not the open stream.
     pub fn take_unsent(&mut self, stream: StreamId, start: usize, bytes: usize) -> Option<Result<RowBatch>> {
         let unsent = self.unsent.as_mut().filter(|unsent| unsent.stream == stream)?;

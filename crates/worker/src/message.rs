@@ -40,6 +40,8 @@ pub enum ToTask {
     Chore(Box<ChoreOrder>),
     /// From the task at the other end of a stream.
     Stream(TaskId, StreamMessage),
+    /// The machine will stop after this long.
+    Notice(std::time::Duration),
 }
 
 impl ToTask {
@@ -83,6 +85,8 @@ pub enum FromTask {
     Rows(ChoreId, Vec<Tensor>),
     /// For the task at the other end of a stream.
     Stream(TaskId, StreamMessage),
+    /// What its streams have yet to send, after a [`ToTask::Notice`].
+    Backlog(stepwise_protocol::control::Backlog),
 }
 
 /// From one agent to another.

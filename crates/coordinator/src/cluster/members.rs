@@ -11,6 +11,7 @@ use stepwise_protocol::control::{Health, Host};
 
 use crate::cluster::faults::Suspect;
 use crate::cluster::kept_plans::KeptPlans;
+use crate::cluster::notices::Notice;
 use crate::cluster::relays::Relays;
 use crate::cluster::waves::Wave;
 use crate::io::ConnectionId;
@@ -99,8 +100,10 @@ pub(crate) struct Machine {
     pub health: Health,
     /// Whether steps have gone on without it, because it has not answered a ping.
     pub is_suspected: bool,
-    /// Whether its agent has been given notice. Unlike an operator's drain, that ends when the machine joins again.
-    pub is_leaving: bool,
+    /// The notice that its agent has been given. Unlike an operator's drain, that ends when the machine joins again.
+    pub notice: Option<Notice>,
+    /// Whether the leader ended its connection for silence, so that its agent may well be running still.
+    pub has_fallen_silent: bool,
     /// Whether its agent has asked to be told when it is ready, and has not been yet.
     pub awaits_readiness: bool,
     /// Whether it has sent a heartbeat on this connection, and so any progress that it had to report.
@@ -167,6 +170,10 @@ impl Members {
 
     pub fn connection(&self, machine: MachineId) -> Option<ConnectionId> {
         self.machines.get(machine.index())?.connection
+    }
+
+    pub fn notice(&self, machine: MachineId) -> Option<&Notice> {
+        self.machines.get(machine.index())?.notice.as_ref()
     }
 
     /// Whether a machine is connected, and not suspected.

@@ -52,6 +52,11 @@ impl Coordinator {
             // A leader that really was deposed can commit nothing, so for it this comes to nothing.
             Report::Superseded => self.durability.note_later_term(&mut self.cx),
             Report::Leaving => self.note_notice(machine),
+            Report::Backlog(task, backlog) => {
+                if let Some(notice) = &mut self.cx.members.machines[machine.index()].notice {
+                    notice.note_backlog(task, backlog, self.cx.now);
+                }
+            }
             Report::AwaitsReadiness => self.cx.members.machines[machine.index()].awaits_readiness = true,
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::Relayed(heartbeats) => self.relayed(machine, heartbeats),
@@ -162,7 +167,10 @@ impl Coordinator {
                     || !self.workspaces.values().any(|it| it.shards().is_loading_on(id)))
         };
         let silent: Vec<_> = self.cx.members.by_connection.values().copied().filter(is_silent).collect();
-        silent.into_iter().for_each(|id| self.lose(id));
+        for id in silent {
+            self.cx.members.machines[id.index()].has_fallen_silent = true;
+            self.lose(id);
+        }
         self.cx.watch_wave();
         self.release_leavers();
         self.announce_readiness();
@@ -203,7 +211,7 @@ impl Coordinator {
         }
         let known = self.cx.members.by_name.get(&join.name).copied();
         if let Some(id) = known {
-            if self.cx.keeps_out(id, join.incarnation, connection) {
+            if self.cx.keeps_out(id, &join, connection) {
                 return self.cx.out.at_once(Effect::Close(connection));
             }
             if self.cx.members.machines[id.index()].heard.is_none() {
@@ -274,7 +282,7 @@ impl Coordinator {
             tasks: join.tasks.clone(),
             spare,
             zone: join.zone.clone(),
-            draining: false,
+            draining: known.is_some_and(|id| self.cx.ledger.machines[id.index()].draining),
             presence,
             agents,
         };

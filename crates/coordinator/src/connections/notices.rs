@@ -8,6 +8,7 @@ use stepwise_protocol::control::Command;
 
 use crate::Coordinator;
 use crate::cluster::members::Machine;
+use crate::cluster::notices::Notice;
 
 /// How long a machine that is away counts as one that could take the shards of those that are leaving.
 const RETURN_AWAITED: Duration = Duration::from_secs(30);
@@ -15,7 +16,8 @@ const RETURN_AWAITED: Duration = Duration::from_secs(30);
 impl Coordinator {
     /// The machine is drained from now on.
     pub(super) fn note_notice(&mut self, id: MachineId) {
-        if !std::mem::replace(&mut self.cx.members.machines[id.index()].is_leaving, true) {
+        if self.cx.members.notice(id).is_none() {
+            self.cx.members.machines[id.index()].notice = Some(Notice::default());
             tracing::info!(
                 machine = self.cx.ledger.machines[id.index()].name,
                 "a machine has been given notice"
@@ -26,7 +28,7 @@ impl Coordinator {
 
     /// A machine may go once it is drained. So may all, if none is staying to take their shards.
     pub(super) fn release_leavers(&mut self) {
-        let mut leavers = self.connected(|machine| machine.is_leaving);
+        let mut leavers = self.connected(|machine| machine.notice.is_some());
         if leavers.is_empty() {
             return;
         }
@@ -34,7 +36,7 @@ impl Coordinator {
             let machine = &self.cx.members.machines[id.index()];
             let is_expected = entry.presence == Presence::Present
                 || self.cx.now - machine.heard.unwrap_or_default() < RETURN_AWAITED;
-            is_expected && !machine.is_leaving
+            is_expected && machine.notice.is_none()
         };
         if self.cx.machines().any(is_staying) {
             let in_use = self.cx.machines_in_use();
@@ -49,6 +51,11 @@ impl Coordinator {
         let mut waiting = self.connected(|machine| machine.awaits_readiness);
         if waiting.is_empty() || !self.cx.members.assembled || !self.cx.members.is_readiness_due(self.cx.now)
         {
+            return;
+        }
+        let cx = &self.cx;
+        let is_awaited = |task| cx.outage(task).is_some() && !cx.is_given_up(task, false);
+        if cx.shard_bytes().into_keys().any(is_awaited) {
             return;
         }
         for workspace in self.workspaces.values() {

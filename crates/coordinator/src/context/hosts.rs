@@ -7,7 +7,6 @@ use stepwise_planner::{Cluster, Task};
 use stepwise_program::TaskId;
 
 use super::Context;
-use crate::health::Symptom;
 use crate::wait::Wait;
 
 /// Until no machine has joined for this long, more are expected: no refusal is final, and no plan is redone.
@@ -41,9 +40,7 @@ impl Context {
 
     /// Whether a task can take a copy, and there is no reason to prefer another.
     pub fn is_good_host(&self, task: TaskId) -> bool {
-        self.can_host(task)
-            && self.health.stutter(task.machine).is_none()
-            && self.health.straggler(task.machine).is_none_or(|it| it.symptom != Symptom::Flapping)
+        self.can_host(task) && self.health.stutter(task.machine).is_none() && !self.health.flaps(task.machine)
     }
 
     pub fn can_host(&self, task: TaskId) -> bool {

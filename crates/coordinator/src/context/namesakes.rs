@@ -2,15 +2,17 @@
 //!
 //! A new agent is most likely a restart, and gets the name as soon as the old one's connection is gone. But one that has been
 //! replaced, or has run beside the holder, is a *namesake*. It lacks the machine's shards, so to let it in at an election or a break
-//! in the holder's connection would roll workspaces back.
+//! in the holder's connection would roll workspaces back. One from another host is treated alike while the holder of an only copy is merely silent.
 
 use std::time::Duration;
 
 use stepwise_ledger::Presence;
 use stepwise_ledger::agents::MOST_NAMESAKES;
 use stepwise_ledger::change::Change;
+use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::Incarnation;
+use stepwise_protocol::control::Join;
 use stepwise_protocol::coverage::Probe;
 
 use super::Context;
@@ -23,7 +25,8 @@ const GRACE_WITHOUT_SHARDS: Duration = Duration::from_secs(10);
 
 impl Context {
     /// Whether an agent must not have a machine's name now. It will ask again.
-    pub fn keeps_out(&mut self, id: MachineId, agent: Incarnation, connection: ConnectionId) -> bool {
+    pub fn keeps_out(&mut self, id: MachineId, join: &Join, connection: ConnectionId) -> bool {
+        let agent = join.incarnation;
         if Probe::LateJoinRefused.hit_if(self.is_late(id, agent, connection)) {
             return true;
         }
@@ -32,6 +35,12 @@ impl Context {
             return !self.is_holder_given_up(id);
         }
         let is_taken = machine.connection.is_some() && machine.incarnation != agent;
+        let may_run_beside = machine.has_fallen_silent
+            && host_of(&machine.address) != host_of(&join.address)
+            && machine.incarnation != agent;
+        if may_run_beside && self.has_live_copy(id) {
+            return !self.is_holder_given_up(id);
+        }
         if is_taken {
             self.note_turned_away(id, agent);
         }
@@ -88,9 +97,17 @@ impl Context {
     }
 
     pub(super) fn has_any_copy(&mut self, machine: MachineId) -> bool {
-        Vec::from_iter(self.ledger.workspaces.keys().copied()).into_iter().any(|workspace| {
-            self.state(workspace).lagging.iter().any(|(_, copy)| copy.task.machine == machine)
-                || self.live_copies(workspace).machines.contains(&machine)
-        })
+        let lags =
+            |state: &WorkspaceState| state.lagging.iter().any(|(_, copy)| copy.task.machine == machine);
+        self.ledger.workspaces.values().any(lags) || self.has_live_copy(machine)
     }
+
+    fn has_live_copy(&mut self, machine: MachineId) -> bool {
+        let workspaces = Vec::from_iter(self.ledger.workspaces.keys().copied());
+        workspaces.into_iter().any(|workspace| self.live_copies(workspace).machines.contains(&machine))
+    }
+}
+
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }

@@ -70,7 +70,7 @@ impl Context {
 
     pub fn is_draining(&self, machine: MachineId) -> bool {
         self.ledger.machines.get(machine.index()).is_some_and(|entry| entry.draining)
-            || self.members.machines.get(machine.index()).is_some_and(|machine| machine.is_leaving)
+            || self.members.notice(machine).is_some()
     }
 
     pub fn task_name(&self, task: TaskId) -> &str {

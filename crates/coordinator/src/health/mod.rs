@@ -83,6 +83,11 @@ impl Health {
         self.stragglers.get(machine)
     }
 
+    /// Whether a machine, or one of its links, keeps failing.
+    pub fn flaps(&self, machine: MachineId) -> bool {
+        self.straggler(machine).is_some_and(|it| it.symptom == Symptom::Flapping)
+    }
+
     pub fn stragglers(&self) -> impl Iterator<Item = &Finding> {
         self.stragglers.iter()
     }
@@ -122,9 +127,7 @@ impl Health {
 
     /// Whether a machine is too slow even for standbys, which every commit waits for.
     pub fn is_crawling(&self, machine: MachineId) -> bool {
-        self.straggler(machine).is_some_and(|it| {
-            matches!(it.symptom, Symptom::LateAnswers | Symptom::StalledTasks) && it.lag >= CRAWLING_LAG
-        })
+        self.stragglers.is_crawling(machine)
     }
 
     /// Whether a machine runs so seldom that it is of no more use than a frozen one, and how well that is known.

@@ -4,7 +4,7 @@
 //! machine, so its plan leaves out as many stragglers as pays, and their shards hand over to their standbys. A straggler is taken back
 //! once it no longer stands out and has served a penalty, which doubles with each relapse.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_program::MachineId;
@@ -42,6 +42,11 @@ pub struct Finding {
 }
 
 impl Finding {
+    /// Whether its lag was timed directly. Outages and traces are counted, and are found only once they have lasted.
+    pub fn is_timed(&self) -> bool {
+        matches!(self.symptom, Symptom::LateAnswers | Symptom::StalledTasks)
+    }
+
     /// The longer of two lags of one machine. Flapping stays its symptom, since outages show as late answers too, and need no trial.
     fn worse(self, other: Self) -> Self {
         let longer = std::cmp::max_by_key(self, other, |it| it.lag);
@@ -67,6 +72,8 @@ impl std::fmt::Display for Finding {
 pub struct Stragglers {
     /// The worst that has been found of each, and the end of its penalty.
     current: BTreeMap<MachineId, (Finding, Duration)>,
+    /// Those that have been timed as too slow even for standbys, whatever else has been found of them.
+    crawling: BTreeSet<MachineId>,
     penalties: BTreeMap<MachineId, Penalty>,
     verdicts: u64,
 }
@@ -100,6 +107,10 @@ impl Stragglers {
 
     pub fn iter(&self) -> impl Iterator<Item = &Finding> {
         self.current.values().map(|(finding, _)| finding)
+    }
+
+    pub fn is_crawling(&self, machine: MachineId) -> bool {
+        self.crawling.contains(&machine)
     }
 
     /// How many times a machine has become a straggler, or a far worse one.
@@ -138,6 +149,9 @@ impl Stragglers {
             self.current.insert(finding.machine, (finding, until));
             self.verdicts += 1;
         }
+        let timed = findings.iter().filter(|it| it.is_timed() && it.lag >= CRAWLING_LAG);
+        self.crawling.extend(timed.map(|it| it.machine));
+        self.crawling.retain(|machine| self.current.contains_key(machine));
         taken_back > 0
     }
 }
@@ -202,6 +216,18 @@ mod tests {
             stragglers.review(findings, 6, Duration::from_secs(second));
             assert_eq!(stragglers.get(MachineId(1)), Some(&found(Symptom::Flapping, 1200)));
         }
+    }
+
+    #[test]
+    fn a_machine_that_answers_very_late_crawls_though_it_also_flaps() {
+        let found = |symptom| Finding { machine: MachineId(1), symptom, lag: 2 * CRAWLING_LAG };
+        let mut stragglers = Stragglers::default();
+        let symptoms = [Symptom::Flapping, Symptom::LateAnswers, Symptom::Flapping];
+        let crawls = symptoms.map(|symptom| {
+            stragglers.review(vec![found(symptom)], 6, Duration::ZERO);
+            stragglers.is_crawling(MachineId(1))
+        });
+        assert_eq!(crawls, [false, true, true]);
     }
 
     #[test]

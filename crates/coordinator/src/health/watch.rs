@@ -137,8 +137,8 @@ impl Context {
     /// Notes that a machine's connection has ended.
     pub fn note_lost(&mut self, machine: MachineId) {
         self.health.pings.forget(machine);
-        // Otherwise it may only have tired of waiting for a busy leader's welcome.
-        if self.members.machines[machine.index()].has_reported {
+        // Otherwise it may only have tired of waiting for a busy leader's welcome, or was meant to stop.
+        if self.members.machines[machine.index()].has_reported && !self.is_draining(machine) {
             self.health.outages.note_machine(machine, self.now);
         }
     }
@@ -187,7 +187,7 @@ impl Context {
 
     /// Counts a link's failure against its ends. If only one of them holds shards, the other is the cheaper one to do without.
     pub fn blame_link(&mut self, one: MachineId, other: MachineId) {
-        if self.is_running_steadily(one) && self.is_running_steadily(other) {
+        if [one, other].iter().all(|&end| self.is_running_steadily(end) && !self.is_draining(end)) {
             let used = self.shard_bytes();
             let holds = |machine| used.keys().any(|task| task.machine == machine);
             for (end, peer) in [(one, other), (other, one)] {
@@ -333,13 +333,11 @@ impl Context {
             let step = works.get(&machine).and_then(|work| work.usual_step);
             !step.is_some_and(|step| health.pings.is_behind_own_traffic(machine, lag, step, now))
         }));
-        // Outages and traces are counted, and are found only once they have lasted.
-        let is_timed = |it: &Finding| matches!(it.symptom, Symptom::LateAnswers | Symptom::StalledTasks);
         health
             .probation
-            .review(findings.iter().filter(|it| is_timed(it)).map(|it| (it.machine, it.lag)), step);
+            .review(findings.iter().filter(|it| it.is_timed()).map(|it| (it.machine, it.lag)), step);
         findings.retain(|it| {
-            !is_timed(it)
+            !it.is_timed()
                 || health.straggler(it.machine).is_some()
                 || health.probation.has_failed(it.machine, it.lag, connected.len())
         });

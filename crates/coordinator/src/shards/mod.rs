@@ -3,13 +3,14 @@
 //! The ledger says which tasks should hold each shard, and `states` what the leader knows of each copy: from the
 //! `inventory` that starts every epoch, and from the `loads` of those that were missing. `layout` says where each copy should be, from what
 //! `sites` shows it, and the `reconciler` works towards that. `copies` changes the holders,
-//! `streams` makes new copies or brings `lagging` ones up to date, and `moves` answers requests for them. `rehoming` places the shards that have no holder
+//! `streams` makes new copies or brings `lagging` ones up to date, `giving_up` ends those that do more harm than good, and `moves` answers requests for them. `rehoming` places the shards that have no holder
 //! left, where `packing` finds room for them and `returning` for those whose drops were undone. `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
 //! that gets far more than its share of the work.
 
 mod copies;
 mod divisions;
 mod former_layout;
+mod giving_up;
 mod heat;
 mod inventory;
 mod lagging;
@@ -136,7 +137,7 @@ impl Shards {
         } else if let Some(copy) = self.states.loads.remove(&chore) {
             self.states.load_ended(copy, failure, now);
         } else {
-            self.streams.pass_ended(chore, failure);
+            self.streams.pass_ended(chore, failure, now);
         }
     }
 

@@ -93,7 +93,12 @@ impl Moves {
 
     /// Whether a copy is on its way to this task, and no client is waiting for that.
     pub fn is_shifting(&self, shard: ShardId, to: TaskId) -> bool {
-        self.shifts.contains(&(shard, to)) && !self.waiting.iter().any(|it| it.shards.contains(&(shard, to)))
+        self.shifts.contains(&(shard, to)) && !self.is_asked(shard, to)
+    }
+
+    /// Whether a client is waiting for a shard to move to this task.
+    pub fn is_asked(&self, shard: ShardId, to: TaskId) -> bool {
+        self.waiting.iter().any(|it| it.shards.contains(&(shard, to)))
     }
 
     pub fn call_off_shift(&mut self, shard: ShardId, to: TaskId) {
@@ -200,27 +205,29 @@ impl Shards {
         }
     }
 
-    /// Takes out of `streams` the shifts and the clients' moves for which there is no longer room. Other moves may have taken it since they were asked for.
+    /// Takes out of `streams` those for which there is no longer room. Others may have taken it since their ends were chosen.
     pub(super) fn give_up_moves_without_room(&mut self, cx: &Context, streams: &mut Vec<(ShardId, TaskId)>) {
-        if streams.is_empty() || self.moves.waiting.is_empty() && self.moves.shifts.is_empty() {
+        if streams.is_empty() {
             return;
         }
         let asked: BTreeSet<_> =
             self.moves.waiting.iter().flat_map(|waiting| &waiting.shards).chain(&self.moves.shifts).collect();
         let free = |task: Task| (task.id, task.spec.memory_bytes.saturating_sub(task.used_bytes));
-        let mut room: BTreeMap<_, _> =
-            cx.leaving_room(cx.whole_cluster(), self.id, 0).tasks.into_iter().map(free).collect();
-        let mut refused = BTreeSet::new();
+        let cluster = cx.whole_cluster();
+        let [room, room_for_moves] = [cluster.clone(), cx.leaving_room(cluster, self.id, 0)]
+            .map(|cluster| BTreeMap::from_iter(cluster.tasks.into_iter().map(free)));
+        let (mut taken, mut refused) = (BTreeMap::<_, u64>::new(), BTreeSet::new());
         streams.retain(|stream @ (shard, task)| {
             let bytes = cx.metadata(self.id).catalog[&shard.variable].declaration.shard_bytes(shard.index);
-            let room = room.entry(*task).or_default();
-            if bytes > *room && asked.contains(stream) {
+            let room = if asked.contains(stream) { &room_for_moves } else { &room };
+            let taken = taken.entry(*task).or_default();
+            if *taken + bytes > room.get(task).copied().unwrap_or(0) {
                 self.moves.destinations.remove(shard);
                 self.moves.standbys.extract_if(*shard..=*shard, |_, to| to == task).for_each(drop);
                 refused.insert(*stream);
                 return false;
             }
-            *room = room.saturating_sub(bytes);
+            *taken += bytes;
             true
         });
         for waiting in &mut self.moves.waiting {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::change::Edit;
-use stepwise_planner::{Cluster, place_copies};
-use stepwise_program::TaskId;
+use stepwise_planner::{Cluster, Task, place_copies};
+use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::coverage::{Probe, count_work};
 use stepwise_protocol::{ShardId, VariableId};
 
@@ -16,6 +16,7 @@ use super::former_layout::Shift;
 use super::layout::{Danger, Transfer, level};
 use super::sites::Sites;
 use crate::context::Context;
+use crate::health::Stutter;
 
 /// A new copy waits until no parameter machine has arrived for this long, since the next may be a better place.
 const QUIET: Duration = Duration::from_secs(1);
@@ -52,7 +53,7 @@ pub(super) struct Reconciler {
     /// When the last round of levelling began, and how many have since a parameter machine arrived.
     rounds: (Duration, u32),
     /// The copies that are being made only to level the shards.
-    levelling: BTreeSet<(ShardId, TaskId)>,
+    pub levelling: BTreeSet<(ShardId, TaskId)>,
     /// The tasks that levelling has sent copies to since the shards were last level.
     newcomers: BTreeSet<TaskId>,
 }
@@ -64,6 +65,7 @@ impl Shards {
         let since = &mut self.reconciler.arrivals_since;
         *since = since.or(Some(cx.now)).filter(|_| !is_quiet);
         let is_awaiting = since.is_some_and(|since| cx.now - since < ARRIVALS_AWAITED * cx.slack().factor());
+        self.give_up_futile_streams(cx, needs);
         if !cx.members.assembled || !self.streams.can_open(cx.now) {
             return;
         }
@@ -71,15 +73,20 @@ impl Shards {
         // Only the choice of a place gains by the wait, and a move has its place already.
         if is_awaiting && (!flawed.is_empty() || streams.iter().any(|&(danger, ..)| danger < Danger::Slight))
         {
-            return;
+            flawed.retain(|&danger, _| danger == Danger::Doomed);
+            streams.retain(|&(danger, ..)| danger == Danger::Doomed);
+            if flawed.is_empty() && streams.is_empty() {
+                return;
+            }
         }
         // These cost the running steps a restart, and can wait.
         if !is_quiet || needs.has_harried_step {
             flawed.remove(&Danger::Slight);
         }
+        let is_any_doomed = flawed.contains_key(&Danger::Doomed);
         let repairs = self.place_new_copies(cx, needs, flawed);
         // These would take the links and the room that a repair needs.
-        if repairs.iter().any(|&(danger, ..)| danger < Danger::Slight) {
+        if is_any_doomed || repairs.iter().any(|&(danger, ..)| danger < Danger::Slight) {
             let abandoned = self.abandon_levelling(cx);
             streams.retain(|&(_, shard, _)| !abandoned.contains(&shard));
         }
@@ -129,7 +136,7 @@ impl Shards {
                 (_, None, Some(copy)) if copy.version == entry.version_of(shard.index) => {}
                 (Some(danger), None, Some(copy)) => streams.push((danger, shard, copy.task)),
                 // A lagging copy's machine or task is about to answer, or to be given up.
-                (_, None, None) if is_suspected() => {}
+                (Some(danger), None, None) if danger > Danger::Doomed && is_suspected() => {}
                 // It is about to hand over, and may have other flaws then.
                 (Some(Danger::Slight), None, None) if asked.is_some() => {}
                 (Some(danger), None, None) => flawed.entry(danger).or_default().push(shard),
@@ -152,32 +159,95 @@ impl Shards {
         let since = &mut self.reconciler.return_awaited_since;
         *since = since.or((!flawed.is_empty()).then_some(cx.now)).filter(|_| is_any_returning);
         let is_futile = |(at, growth)| growth == cx.members.growth && cx.now - at < SEARCH_EVERY;
-        if flawed.is_empty()
-            || self.streams.room() == 0
-            || since.is_some_and(|since| cx.now - since < RETURN_AWAITED)
-            || !flawed.contains_key(&Danger::Short)
+        let Some(&worst) = flawed.keys().next() else { return Vec::new() };
+        if self.streams.room() == 0
+            || worst > Danger::Doomed && since.is_some_and(|since| cx.now - since < RETURN_AWAITED)
+            || worst > Danger::Short
                 && (self.reconciler.searched_in_vain.is_some_and(is_futile) || !cx.upkeep.has_turn(self.id))
         {
             return Vec::new();
         }
-        let mut hosts = cx.leaving_room(cx.hosts(), self.id, 0);
-        cx.upkeep.charge(hosts.tasks.len() + flawed.values().map(Vec::len).sum::<usize>());
+        let mut preferred = cx.leaving_room(cx.hosts(), self.id, 0);
+        cx.upkeep.charge(preferred.tasks.len() + flawed.values().map(Vec::len).sum::<usize>());
         // A copy on a flapping machine restarts the running steps as it comes, and again as it goes.
-        hosts.tasks.retain(|task| !needs.has_harried_step || cx.is_good_host(task.id));
+        preferred.tasks.retain(|task| !needs.has_harried_step || cx.is_good_host(task.id));
         // A machine may have stopped stuttering only because steps no longer use it.
-        hosts.tasks.retain(|task| cx.health.stutter(task.id.machine).is_none());
+        preferred.tasks.retain(|task| cx.health.stutter(task.id.machine).is_none());
+        preferred.tasks.retain(|task| !self.streams.shuns(task.id.machine, cx.now));
         let mut placed = Vec::new();
-        for (danger, mut shards) in flawed {
-            // Either of two holders may be the one to replace.
-            for attempt in 0..2 {
-                let room = self.streams.room().saturating_sub(placed.len());
-                let found = self.place_beside_stayers(cx, &mut hosts, danger, &shards, attempt, room);
-                shards.retain(|shard| !found.contains_key(shard));
-                placed.extend(found.into_iter().map(|(shard, task)| (danger, shard, task)));
+        for (danger, shards) in flawed {
+            let left = self.place_among(cx, preferred.clone(), danger, shards, &mut placed);
+            // Shards whose homes reach the same machines have the same choice.
+            let mut by_reach = BTreeMap::<Vec<_>, Vec<_>>::new();
+            for shard in left.into_iter().filter(|_| danger < Danger::Slight) {
+                let home = cx.metadata(self.id).catalog[&shard.variable].homes[shard.index as usize];
+                by_reach.entry(cx.members.cut_from(home.machine).collect()).or_default().push(shard);
+            }
+            for (cut_off, shards) in by_reach {
+                let hosts = self.last_resorts(cx, needs, danger, &cut_off);
+                self.place_among(cx, hosts, danger, shards, &mut placed);
             }
         }
         self.reconciler.searched_in_vain = placed.is_empty().then_some((cx.now, cx.members.growth));
         placed
+    }
+
+    /// The tasks that can take an endangered shard's copy, if its home is `cut_off` from some machines.
+    ///
+    /// Rule: preferences choose among destinations, and never prevent a rescue. A shard that is about to be lost goes wherever it fits.
+    /// One that can wait still spares the steps, its own and other users'.
+    pub(super) fn last_resorts(
+        &self,
+        cx: &Context,
+        needs: &Needs,
+        danger: Danger,
+        cut_off: &[MachineId],
+    ) -> Cluster {
+        let mut hosts = cx.cluster();
+        if danger > Danger::Doomed {
+            hosts = cx.leaving_room(hosts, self.id, 0);
+            hosts.tasks.retain(|&Task { id: TaskId { machine, .. }, .. }| {
+                let may_stutter = match cx.health.stutter(machine) {
+                    // A thin link shows nothing while steps do not use it.
+                    Some(Stutter::Likely) => true,
+                    Some(Stutter::Certain) => cx.health.is_stuttering(machine, cx.now),
+                    None => false,
+                };
+                !(may_stutter
+                    || cx.is_stranded(machine)
+                    || needs.has_harried_step && cx.health.flaps(machine))
+            });
+        }
+        hosts.tasks.retain(|task| !cx.is_draining(task.id.machine) && !cut_off.contains(&task.id.machine));
+        for Task { id: TaskId { machine, .. }, spare, .. } in &mut hosts.tasks {
+            *spare |= cx.health.is_stuttering(*machine, cx.now) || self.streams.shuns(*machine, cx.now);
+        }
+        hosts
+    }
+
+    /// Places what it can of some shards' copies on these hosts, beside those that have been `placed`. Gives the other shards.
+    fn place_among(
+        &mut self,
+        cx: &Context,
+        mut hosts: Cluster,
+        danger: Danger,
+        mut shards: Vec<ShardId>,
+        placed: &mut Vec<(Danger, ShardId, TaskId)>,
+    ) -> Vec<ShardId> {
+        for &(_, shard, task) in placed.iter() {
+            if let Ok(at) = hosts.tasks.binary_search_by_key(&task, |it| it.id) {
+                let declaration = &cx.metadata(self.id).catalog[&shard.variable].declaration;
+                hosts.tasks[at].used_bytes += declaration.shard_bytes(shard.index);
+            }
+        }
+        // Either of two holders may be the one to replace.
+        for attempt in 0..2 {
+            let room = self.streams.room().saturating_sub(placed.len());
+            let found = self.place_beside_stayers(cx, &mut hosts, danger, &shards, attempt, room);
+            shards.retain(|shard| !found.contains_key(shard));
+            placed.extend(found.into_iter().map(|(shard, task)| (danger, shard, task)));
+        }
+        shards
     }
 
     /// Places at most so many copies, each beside its shard's `attempt`th best stayers, and charges the hosts for them.
@@ -277,7 +347,8 @@ impl Shards {
         let sites = Sites::new(cx, self.id);
         let Reconciler { levelling, newcomers, .. } = &mut self.reconciler;
         newcomers.extend(std::mem::take(levelling).into_iter().map(|(_, to)| to));
-        let (hosts, groups) = (sites.hosts(newcomers), sites.groups(false));
+        let (mut hosts, groups) = (sites.hosts(newcomers), sites.groups(false));
+        hosts.retain(|task, _| !self.streams.shuns(task.machine, cx.now));
         let work = 4 * (cx.ledger.machines.iter().map(|it| it.tasks.len()).sum::<usize>() + hosts.len())
             + self.states.by_copy.len();
         let transfers = level(hosts, &|one, other| sites.are_apart(one, other), &groups, &sites.groups(true));
@@ -312,6 +383,7 @@ impl Shards {
             if self.moves.is_shifting(shard, to)
                 && holders().count() >= entry.copies as usize
                 && holders().all(|task| task != to)
+                && holders().any(|task| cx.members.notice(task.machine).is_none())
             {
                 self.moves.call_off_shift(shard, to);
                 self.close_stream_to(cx, shard, to);

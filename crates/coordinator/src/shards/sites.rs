@@ -45,6 +45,7 @@ impl<'a> Sites<'a> {
         let site = move |task: TaskId| Site {
             zone: self.cx.zone(task.machine),
             is_draining: self.cx.is_draining(task.machine),
+            has_notice: self.cx.members.notice(task.machine).is_some(),
             is_exposed: self.is_exposed(entry, shard, task),
             is_crawling: self.cx.health.is_crawling(task.machine),
             is_evacuated: self.cx.health.is_evacuated(task.machine),

@@ -5,10 +5,10 @@
 //! workspace's streams finish together, so that there is one pause and one new plan. But those of the most endangered shards wait only
 //! briefly for the rest, which then go on and finish later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stepwise_program::{MachinePlan, TaskId};
+use stepwise_program::{MachineId, MachinePlan, TaskId};
 use stepwise_protocol::control::{Chore, ChoreError, Command, Install, InstalledPart, Pass};
 use stepwise_protocol::{ChoreId, PlanId, ShardId, StreamId, Ticket, Version};
 
@@ -23,6 +23,8 @@ const SHORT_ROUND: Duration = Duration::from_millis(200);
 const SAFER_AWAITED: Duration = Duration::from_millis(500);
 /// How long running writers are left to commit before the last pass. One that takes longer may never end.
 const LONGEST_SETTLING: Duration = Duration::from_secs(5);
+/// The same, while a shard's every copy is on a machine that has been given notice.
+const LONGEST_SETTLING_ON_NOTICE: Duration = Duration::from_secs(1);
 /// The most streams that a workspace has open at once. Each takes a plan on two agents, and the leader often goes through them all.
 const MOST_STREAMS: usize = 1024;
 /// After a stream fails, no other starts for this long.
@@ -30,28 +32,48 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct Streams {
-    open: BTreeMap<ShardId, Stream>,
+    pub open: BTreeMap<ShardId, Stream>,
+    /// The machines to which a stream has been given up, and until when others are preferred.
+    shunned: BTreeMap<MachineId, Duration>,
     phase: Phase,
     retry_at: Duration,
     /// Whether one has failed since copies were last made. The next may do so too, for ever.
     has_failed: bool,
+    /// Whether some doomed shard's machine has a tight notice, as of the last review.
+    pub are_short_of_time: bool,
+    /// The machines whose doomed shards have been sent elsewhere for being late, during their present notices.
+    pub rerouted: BTreeSet<MachineId>,
     /// The last ticket before the newest copies were made. They cannot answer for an earlier pin.
     pub sealed_at: Ticket,
 }
 
 #[derive(Debug)]
-struct Stream {
+pub(super) struct Stream {
     id: StreamId,
-    from: TaskId,
-    to: TaskId,
+    pub from: TaskId,
+    pub to: TaskId,
     /// A plan with no instructions, for which the two agents keep a link and watch over it.
     link: PlanId,
     opened_at: Duration,
-    danger: Danger,
+    pub danger: Danger,
     /// Whether it has kept up with the rounds. Only such streams are sealed.
     is_in_round: bool,
     pass: Option<ChoreId>,
+    /// When its latest pass began, and when one last ended.
+    pass_times: (Duration, Duration),
     failure: Option<ChoreError>,
+}
+
+impl Stream {
+    /// How long its latest pass took, or has taken so far, unless it has fallen out of the rounds.
+    pub fn pass_time(&self, now: Duration) -> Option<Duration> {
+        let (began, ended) = self.pass_times;
+        self.is_in_round.then(|| if self.is_sending() { now } else { ended }.saturating_sub(began))
+    }
+
+    pub fn is_sending(&self) -> bool {
+        self.pass.is_some()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -83,6 +105,14 @@ impl Streams {
     /// How many more may be opened.
     pub fn room(&self) -> usize {
         MOST_STREAMS.saturating_sub(self.open.len())
+    }
+
+    pub fn shun(&mut self, machine: MachineId, until: Duration) {
+        self.shunned.insert(machine, until);
+    }
+
+    pub fn shuns(&self, machine: MachineId, now: Duration) -> bool {
+        self.shunned.get(&machine).is_some_and(|&until| now < until)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -137,9 +167,9 @@ impl Streams {
         self.open.values().any(|stream| stream.pass == Some(chore))
     }
 
-    pub fn pass_ended(&mut self, chore: ChoreId, failure: Option<ChoreError>) {
+    pub fn pass_ended(&mut self, chore: ChoreId, failure: Option<ChoreError>, now: Duration) {
         if let Some(stream) = self.open.values_mut().find(|stream| stream.pass == Some(chore)) {
-            (stream.pass, stream.failure) = (None, failure);
+            (stream.pass, stream.failure, stream.pass_times.1) = (None, failure, now);
         }
     }
 
@@ -160,9 +190,9 @@ impl Streams {
 }
 
 impl Shards {
-    /// Whether new copies are being made exact, so that no step may be launched.
+    /// Whether no step may be launched, because new copies are being made exact, or would otherwise be too late.
     pub fn holds_steps_back(&self) -> bool {
-        self.streams.hold_steps()
+        self.streams.hold_steps() || self.streams.are_short_of_time && !self.streams.is_idle()
     }
 
     pub(super) fn open_stream(&mut self, cx: &mut Context, shard: ShardId, to: TaskId, danger: Danger) {
@@ -200,6 +230,7 @@ impl Shards {
                 danger,
                 is_in_round: true,
                 pass: None,
+                pass_times: (cx.now, cx.now),
                 failure: None,
             },
         );
@@ -229,11 +260,18 @@ impl Shards {
                 self.begin_round(cx, Phase::Copying(cx.now, Some(took)));
                 return None;
             }
+            if self.give_up_slow_luxuries(cx) {
+                // The rest have waited for those, and have that much to catch up on.
+                self.begin_round(cx, Phase::Copying(cx.now, None));
+                return None;
+            }
             self.streams.phase = Phase::Settling(cx.now);
         }
         let are_sources_sure = self.streams.in_round().all(|(shard, at)| {
             self.states.is_held(shard, at.from) && !self.aborting.contains_key(&at.from.machine)
         });
+        let is_doomed = self.streams.foremost().any(|stream| stream.danger == Danger::Doomed);
+        let longest_settling = if is_doomed { LONGEST_SETTLING_ON_NOTICE } else { LONGEST_SETTLING };
         match self.streams.phase {
             Phase::Sealing => {
                 let is_for_drain = self.are_streams_for_drain(cx);
@@ -249,7 +287,7 @@ impl Shards {
                 self.streams.phase = Phase::Copying(cx.now, None)
             }
             _ if !has_writers && are_sources_sure => self.begin_round(cx, Phase::Sealing),
-            Phase::Settling(since) if has_writers && cx.now - since >= LONGEST_SETTLING => {
+            Phase::Settling(since) if has_writers && cx.now - since >= longest_settling => {
                 let is_for_drain = self.are_streams_for_drain(cx) && !self.streams.has_failed;
                 return Some(if is_for_drain {
                     Interruption::DrainsSlowWriters
@@ -286,6 +324,9 @@ impl Shards {
             (self.streams.retry_at, self.streams.has_failed) = (cx.now + RETRY_AFTER, true);
             self.close_stream(cx, shard, &stream);
             self.moves.note_failed_stream(shard, stream.to, stream.opened_at);
+            if stream.danger == Danger::Doomed {
+                self.try_elsewhere(cx, shard, stream.to);
+            }
             if let Some(ChoreError::Invalid(why)) = stream.failure {
                 tracing::warn!(task = cx.task_name(stream.to), why, "a task cannot take a copy");
                 self.moves.destinations.remove(&shard);
@@ -335,7 +376,7 @@ impl Shards {
         };
         let chore =
             self.give_chore(cx, stream.to, (shard, entry.version_of(shard.index)), |_| Chore::Copy(pass));
-        self.streams.open.entry(shard).and_modify(|stream| stream.pass = Some(chore));
+        self.streams.open.entry(shard).and_modify(|it| (it.pass, it.pass_times.0) = (Some(chore), cx.now));
     }
 
     /// No step has run since the last passes began. Nothing is entrusted to the new copies until the next epoch's

@@ -27,6 +27,7 @@ mod loops;
 mod maintenance;
 mod names;
 mod namesakes;
+mod notices;
 mod old_disks;
 mod order;
 mod parameter_tasks;

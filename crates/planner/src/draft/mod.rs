@@ -39,12 +39,12 @@ struct Draft {
     messages: Vec<Message>,
     /// The positions of the net's work, the most urgent first.
     order: Vec<u32>,
-    most_in_flight: u32,
+    fit: memory::MemoryFit,
 }
 
 impl Draft {
     fn model(&self) -> Model {
-        Model::new(&self.net, &self.messages, &self.order, self.most_in_flight)
+        Model::new(&self.net, &self.messages, &self.order, &self.fit)
     }
 }
 
@@ -113,7 +113,7 @@ impl<'a> Drafter<'a> {
             memory::order_that_fits(flow, cluster, &placed.placement, &net, order)
         };
         let (fit, messages) = self.threads.join(fit, || partition::bundle(&net));
-        let (order, most_in_flight) = fit?;
-        Ok(Draft { choices, net, messages, order, most_in_flight })
+        let (order, fit) = fit?;
+        Ok(Draft { choices, net, messages, order, fit })
     }
 }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use stepwise_graph::{NodeId, VariableRef};
-use stepwise_program::{Action, Place, REACH, Register, ShardRef, Takeover};
+use stepwise_program::{Action, Place, REACH, Register, ShardRef, Takeover, TaskId};
 
+use crate::memory::MemoryFit;
 use crate::net::{Net, WireId};
 use crate::partition::Message;
 
@@ -21,6 +22,7 @@ pub struct Model {
     pub(super) jobs: Arc<Vec<Job>>,
     pub(super) places: Vec<Place>,
     pub(super) most_in_flight: u32,
+    step_bytes: BTreeMap<TaskId, u64>,
     /// How many steps can be on the chain at once.
     pub(super) overlap: u32,
     pub(super) has_owners: bool,
@@ -55,8 +57,9 @@ pub(super) enum Kind {
 }
 
 impl Model {
-    pub(crate) fn new(net: &Net, messages: &[Message], order: &[u32], most_in_flight: u32) -> Self {
-        let model = Self { overlap: net.overlap, ..Self::without_jobs(most_in_flight) };
+    pub(crate) fn new(net: &Net, messages: &[Message], order: &[u32], fit: &MemoryFit) -> Self {
+        let (overlap, step_bytes) = (net.overlap, fit.step_bytes.clone());
+        let model = Self { overlap, step_bytes, ..Self::without_jobs(fit.most_in_flight) };
         let (processes, needs, stores, owned) = Default::default();
         let jobs = Vec::with_capacity(2 * messages.len() + net.work.len());
         let mut builder =
@@ -72,6 +75,7 @@ impl Model {
             jobs: Arc::default(),
             places: Vec::new(),
             most_in_flight,
+            step_bytes: BTreeMap::new(),
             overlap: 1,
             has_owners: false,
             looks_ahead: false,
@@ -83,6 +87,11 @@ impl Model {
         self.most_in_flight
     }
 
+    /// The most that one step holds on a task, if that is known.
+    pub fn step_bytes(&self, task: TaskId) -> Option<u64> {
+        self.step_bytes.get(&task).copied()
+    }
+
     /// About how many instructions a step runs.
     pub fn instructions(&self) -> usize {
         self.jobs.len()
@@ -92,6 +101,11 @@ impl Model {
     pub(crate) fn follow(&mut self, takeover: Takeover, most_in_flight: u32) {
         self.places.iter_mut().for_each(|place| *place = takeover.successor_of(*place));
         self.most_in_flight = self.most_in_flight.min(most_in_flight);
+        for (task, bytes) in std::mem::take(&mut self.step_bytes) {
+            if let Place::Task(heir) = takeover.successor_of(Place::Task(task)) {
+                *self.step_bytes.entry(heir).or_default() += bytes;
+            }
+        }
     }
 
     pub(crate) fn places(&self) -> &[Place] {

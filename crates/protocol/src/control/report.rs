@@ -100,4 +100,22 @@ pub enum Report {
     Forwarded(DepotAnswer),
     /// The agent has obeyed one more [`Command::Abort`](super::Command::Abort), and each task will before it sees any later message.
     Aborted(WorkspaceId, Epoch),
+    /// How the shards are getting away from this task of a machine that has been given notice.
+    Backlog(u16, Backlog),
+}
+
+/// What a task has yet to send to new copies before its machine stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// All that it would have to send if no step wrote any more.
+    pub unsent_bytes: u64,
+    /// How fast it has sent since the last report.
+    pub bytes_a_second: u64,
+    /// The rest of the notice.
+    pub time_left: Duration,
+}
+
+impl Backlog {
+    /// How often a task that has been given notice tells the leader what it has yet to send.
+    pub const EVERY: Duration = Duration::from_millis(500);
 }

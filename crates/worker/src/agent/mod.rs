@@ -218,6 +218,11 @@ impl Agent {
         true
     }
 
+    /// Tells the tasks that the machine will stop after this long.
+    pub fn give_notice(&mut self, length: std::time::Duration) {
+        self.tell_tasks(AgentOutput::Task, &ToTask::Notice(length));
+    }
+
     /// The term of the last leader that it accepted.
     pub fn term(&self) -> Option<Term> {
         self.welcome.as_ref().map(|welcome| welcome.term)
@@ -368,6 +373,7 @@ impl Agent {
             }
             FromTask::Timeline(workspace, trace, timeline) => Report::Timeline(workspace, trace, timeline),
             FromTask::Loading(chore, thousandths) => Report::Loading(chore, thousandths),
+            FromTask::Backlog(backlog) => Report::Backlog(index, backlog),
             FromTask::Saving(chore, progress) => Report::Saving(chore, progress),
             FromTask::Chore(chore, outcome) => self.depot.chore_ended(chore, outcome),
             FromTask::Rows(chore, mut rows) => {

@@ -2,13 +2,14 @@
 //!
 //! The sender keeps as many pieces in flight as the link carries in a moment, so little queues ahead of a step's transfers. The
 //! first pass also gives way to steps. Later ones do not, since each must be shorter than the last for the stream to end.
+//! Nothing gives way once the machine has been given notice, and the leader is then told whether the streams will end in time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use stepwise_program::TaskId;
-use stepwise_protocol::control::{ChoreError, ChoreOutput, Pass};
+use stepwise_protocol::control::{Backlog, ChoreError, ChoreOutput, Pass};
 use stepwise_protocol::window::Window;
 use stepwise_protocol::{ChoreId, ShardId, StreamId, Version, WorkspaceId};
 use stepwise_shard::{Marks, Packing, RowBatch, Shard};
@@ -35,6 +36,10 @@ pub(super) struct Streams {
     /// The passes that it has yet to send the end of.
     outgoing: BTreeMap<StreamId, Outgoing>,
     window: Window,
+    /// When the machine's notice ends, if it has been given one.
+    deadline: Option<Duration>,
+    /// Since when the pieces that arrive have been counted for the next [`Backlog`], and their bytes.
+    delivered: Option<(Duration, usize)>,
 }
 
 #[derive(Default)]
@@ -67,7 +72,7 @@ struct Ending {
 impl Default for Streams {
     fn default() -> Self {
         let window = Window::new(QUEUE_DELAY, WINDOW_BYTES);
-        Self { incoming: BTreeMap::new(), outgoing: BTreeMap::new(), window }
+        Self { incoming: BTreeMap::new(), outgoing: BTreeMap::new(), window, deadline: None, delivered: None }
     }
 }
 
@@ -81,7 +86,27 @@ impl Streams {
     }
 
     pub(super) fn clear(&mut self) {
-        *self = Self::default();
+        *self = Self { deadline: self.deadline, ..Self::default() };
+    }
+
+    pub(super) fn must_end_by(&mut self, deadline: Duration) {
+        (self.deadline, self.delivered) = (Some(deadline), None);
+    }
+
+    /// Says now and then what is still to be sent, if the machine has been given notice.
+    pub(super) fn report_backlog(&mut self, shards: &Shards, now: Duration) -> Option<TaskOutput> {
+        let time_left = self.deadline?.saturating_sub(now);
+        if self.outgoing.is_empty() {
+            self.delivered = None;
+            return None;
+        }
+        let (since, bytes) = *self.delivered.get_or_insert((now, 0));
+        (now.saturating_sub(since) >= Backlog::EVERY && bytes > 0).then(|| {
+            self.delivered = Some((now, 0));
+            let unsent_bytes = shards.values().map(|shard| shard.unsent_bytes() as u64).sum();
+            let bytes_a_second = (bytes as f64 / (now - since).as_secs_f64()) as u64;
+            TaskOutput::Agent(FromTask::Backlog(Backlog { unsent_bytes, bytes_a_second, time_left }))
+        })
     }
 
     pub(super) fn abandon(&mut self, stream: StreamId) {
@@ -129,7 +154,10 @@ impl Streams {
             self.outgoing.insert(stream, Outgoing::default());
         }
         let Some(outgoing) = self.outgoing.get_mut(&stream) else { return Vec::new() };
-        outgoing.in_flight.pop_front().inspect(|&bytes| self.window.note_arrived(bytes, now));
+        if let Some(bytes) = outgoing.in_flight.pop_front() {
+            self.window.note_arrived(bytes, now);
+            self.delivered.iter_mut().for_each(|(_, sum)| *sum += bytes);
+        }
         let pieces = shards.get_mut(&shard).and_then(|shard| {
             if opens {
                 shard.open_stream(stream, base);
@@ -164,7 +192,8 @@ impl Streams {
             let (number, ends_pass, exact) = (outgoing.sent, next.is_none(), exact.zip(since));
             let piece = StreamMessage::Piece { stream, tensors, number, ends_pass, exact };
             let send = TaskOutput::Agent(FromTask::Stream(to, piece));
-            pieces.push(if is_of_first_pass { TaskOutput::Bulk(Box::new(send)) } else { send });
+            let gives_way = is_of_first_pass && self.deadline.is_none();
+            pieces.push(if gives_way { TaskOutput::Bulk(Box::new(send)) } else { send });
             outgoing.sent += 1;
             outgoing.in_flight.push_back(bytes);
             self.window.note_sent(bytes);

@@ -17,6 +17,8 @@ pub(super) use self::levelling::{Group, Host, Transfer, Unit, level};
 pub(super) struct Site<'a> {
     pub zone: &'a str,
     pub is_draining: bool,
+    /// Whether its drain has a deadline.
+    pub has_notice: bool,
     /// Whether it is a compute task, on which nobody has asked for the shard.
     pub is_exposed: bool,
     /// Whether it is too slow even for a standby.
@@ -39,6 +41,8 @@ pub(super) struct Flaws {
 /// How badly a shard needs a new copy, the worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Danger {
+    /// All its copies are on machines that have been given notice.
+    Doomed,
     /// It has too few copies.
     Short,
     /// All its copies are on machines that are expected to go: compute machines, or those that are being drained.
@@ -90,6 +94,8 @@ impl<'s, F: Fn(TaskId) -> Site<'s>> Layout<'_, F> {
         let is_going = |&task: &TaskId| matches!((self.site)(task), it if it.is_draining || it.is_exposed);
         if flaws == Flaws::default() {
             None
+        } else if self.holders.iter().all(|&task| (self.site)(task).has_notice) {
+            Some(Danger::Doomed)
         } else if flaws.missing > 0 {
             Some(Danger::Short)
         } else if self.holders.iter().all(is_going) {

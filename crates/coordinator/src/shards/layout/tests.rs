@@ -16,7 +16,14 @@ fn task(machine: usize) -> TaskId {
 fn site(task: TaskId) -> Site<'static> {
     let has = |bit: u32| task.machine.0 >> bit & 1 == 1;
     let zone = if has(0) { "east" } else { "west" };
-    Site { zone, is_draining: has(1), is_exposed: has(2), is_crawling: has(3), is_evacuated: has(4) }
+    Site {
+        zone,
+        is_draining: has(1),
+        is_exposed: has(2),
+        is_crawling: has(3),
+        is_evacuated: has(4),
+        has_notice: false,
+    }
 }
 
 fn layout(copies: usize, holders: &[TaskId]) -> Layout<'_, fn(TaskId) -> Site<'static>> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
-use stepwise_planner::{Cluster, Task};
+use stepwise_planner::{Cluster, Model, Task};
 use stepwise_program::TaskId;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::limits::{Exceeded, Limit};
@@ -17,6 +17,8 @@ use crate::settings::PAYLOAD_BYTES;
 /// Users' variables leave a sixteenth of each task for steps, up to this much. A user who has more than that in all
 /// leaves as much again, so that there is always room for a newcomer.
 const HEADROOM_BYTES: u64 = 128 << 20;
+/// A plan reserves room on each task for up to this many of its steps, since one may hold more than was predicted.
+const STEPS_RESERVED: u64 = 2;
 /// However full a task is, each user may have programs there of its headroom's size, or of this if that is more.
 const LEAST_PROGRAM_BYTES: u64 = 8 << 20;
 /// A user who has a quota, and no limit on the store, may keep this many times the quota there. Each of five checkpoints may
@@ -203,12 +205,14 @@ impl Context {
         sums
     }
 
-    /// Notes what a plan that has just been installed needs, given that `most_in_flight` of its steps fit.
-    pub fn reserve_for_plan(&mut self, plan: PlanId, uses: impl Fn(TaskId) -> bool, most_in_flight: u32) {
+    /// Notes what a plan that has just been installed needs on each task. Where that is not known, its steps in flight fit at least.
+    pub fn reserve_for_plan(&mut self, plan: PlanId, uses: impl Fn(TaskId) -> bool, model: &Model) {
         let tasks = self.whole_cluster().tasks.into_iter().filter(|task| uses(task.id));
-        let share = |free: u64| free / u64::from(most_in_flight.max(1));
-        let needs =
-            tasks.map(|task| (task.id, share(task.spec.memory_bytes.saturating_sub(task.used_bytes))));
+        let needs = tasks.map(|task| {
+            let free = task.spec.memory_bytes.saturating_sub(task.used_bytes);
+            let share = free / u64::from(model.most_in_flight().max(1));
+            (task.id, model.step_bytes(task.id).map_or(share, |bytes| share.min(STEPS_RESERVED * bytes)))
+        });
         self.tenants.reservations.retain(|plan, _| self.installs.contains_key(plan));
         self.tenants.reservations.insert(plan, needs.collect());
     }

@@ -1,0 +1,46 @@
+//! Whether the shards of a machine that has been given notice will get away in time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stepwise_protocol::control::Backlog;
+
+/// Steps are held back once a machine needs more than this share of the rest of its notice to send its shards away.
+const TIGHT_SHARE: f64 = 0.7;
+/// Its shards are sent to other machines once it has seemed for this long that they will not arrive in time.
+const LATE_FOR: Duration = Duration::from_secs(2);
+/// A task that has reported no backlog for this long is taken to have none.
+const BACKLOG_KEPT: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(crate) struct Notice {
+    /// Each task's last report, and when it came.
+    backlogs: BTreeMap<u16, (Duration, Backlog)>,
+    is_tight: bool,
+    /// The first and the last of the reports by which the shards will be late, unless one since has said otherwise.
+    late: Option<(Duration, Duration)>,
+}
+
+impl Notice {
+    /// The tasks share one link, so only their sums tell.
+    pub fn note_backlog(&mut self, task: u16, backlog: Backlog, now: Duration) {
+        // A task's first report may be the first of all, and so show only its own share of the link.
+        let is_first = self.backlogs.insert(task, (now, backlog)).is_none();
+        let fresh = || self.backlogs.values().filter(|(at, _)| now - *at < BACKLOG_KEPT).map(|(_, it)| it);
+        let unsent: f64 = fresh().map(|it| it.unsent_bytes as f64).sum();
+        let sendable =
+            fresh().map(|it| it.bytes_a_second as f64).sum::<f64>() * backlog.time_left.as_secs_f64();
+        self.is_tight |= !is_first && unsent > TIGHT_SHARE * sendable;
+        self.late = (unsent > sendable).then(|| (self.late.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Whether steps must neither use its link nor change its rows any more. That lasts, since one step can change them all.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
+    }
+
+    /// Whether its shards will not arrive in time even so.
+    pub fn is_too_short(&self) -> bool {
+        self.late.is_some_and(|(first, last)| last - first >= LATE_FOR)
+    }
+}

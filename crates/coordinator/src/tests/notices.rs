@@ -1,0 +1,210 @@
+//! A shard in danger outranks every preference, and a copy that nothing requires never holds steps back for long.
+
+use std::time::Duration;
+
+use stepwise_program::{MachineId, Placer};
+use stepwise_protocol::Incarnation;
+use stepwise_protocol::client::{CompiledId, Reply, Request};
+use stepwise_protocol::control::{Backlog, Join, Report};
+use stepwise_tensor::Tensor;
+
+use super::remedies::Job;
+use super::world::{Agent, COMPUTE, Client, PARAMETER, World, adding_with_copies, seconds};
+use crate::{ConnectionId, Input};
+
+const OTHER: usize = 1;
+const THIRD: usize = 3;
+
+/// One step has committed on so many parameter machines, and there is no other machine.
+fn trained(machines: usize, copies: u32) -> (World, Client) {
+    let mut world = World::new();
+    world.disconnect(COMPUTE);
+    (2..machines).for_each(|_| add_machine(&mut world));
+    let mut client = world.stranger("run", None);
+    world.open(&mut client).unwrap();
+    let step = Box::new(adding_with_copies("v", Tensor::scalar(0i64), 4, copies));
+    world.call(&mut client, Request::Compile(CompiledId(0), step, Placer::Wide)).unwrap();
+    world.run(&mut client, "a").unwrap();
+    world.pass(seconds(20));
+    assert!(holds(&world, PARAMETER));
+    (world, client)
+}
+
+fn add_machine(world: &mut World) {
+    world.agents.push(Agent::default());
+    world.join(world.agents.len() - 1);
+}
+
+fn holds(world: &World, machine: usize) -> bool {
+    world.ledger.copies().flat_map(|it| it.holders).any(|(name, _)| name == format!("machine-{machine}"))
+}
+
+fn is_receiving(world: &World, machine: usize) -> bool {
+    world.agents[machine].passes.as_ref().is_some_and(|passes| !passes.is_empty())
+}
+
+/// Gives the first machine notice, and gives the machine to which its shard sets out and never arrives.
+fn set_out(world: &mut World) -> usize {
+    [OTHER, THIRD].into_iter().for_each(|machine| world.agents[machine].passes = Some(Vec::new()));
+    world.report(PARAMETER, Report::Leaving);
+    world.pass(seconds(2));
+    let [chosen, idle] = if is_receiving(world, OTHER) { [OTHER, THIRD] } else { [THIRD, OTHER] };
+    assert!(is_receiving(world, chosen) && !is_receiving(world, idle));
+    world.agents[idle].passes = None;
+    chosen
+}
+
+/// For so long, the first machine says that it needs this share of the rest of its notice.
+fn need(world: &mut World, share: f64, time: Duration) {
+    for _ in 0..time.div_duration_f64(Backlog::EVERY) as u32 {
+        let backlog =
+            Backlog { unsent_bytes: (share * 2e7) as u64, bytes_a_second: 1_000_000, time_left: seconds(20) };
+        world.report(PARAMETER, Report::Backlog(0, backlog));
+        world.pass(Backlog::EVERY);
+    }
+}
+
+fn expect_released(world: &mut World) {
+    world.pass(seconds(2));
+    assert!(world.agents[PARAMETER].is_released && !holds(world, PARAMETER));
+}
+
+#[test]
+fn a_shard_goes_elsewhere_if_its_destination_is_given_notice_too() {
+    let (mut world, _) = trained(3, 1);
+    let chosen = set_out(&mut world);
+    world.report(chosen, Report::Leaving);
+    expect_released(&mut world);
+}
+
+#[test]
+fn a_shard_goes_elsewhere_if_it_would_arrive_too_late_and_not_otherwise() {
+    let (mut world, _) = trained(3, 1);
+    set_out(&mut world);
+    need(&mut world, 0.9, seconds(5));
+    assert!(holds(&world, PARAMETER));
+    need(&mut world, 5.0, seconds(3));
+    expect_released(&mut world);
+}
+
+#[test]
+fn steps_go_on_during_a_notice_unless_the_shards_need_most_of_it() {
+    let (mut world, mut client) = trained(3, 1);
+    let chosen = set_out(&mut world);
+    need(&mut world, 0.5, seconds(2));
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+    need(&mut world, 0.9, seconds(1));
+    let call = world.submit(&mut client, "c");
+    need(&mut world, 0.5, seconds(3));
+    assert!(world.reply(&client, call).is_none());
+    world.release_passes(chosen);
+    world.wait(&client, call).unwrap();
+    expect_released(&mut world);
+}
+
+#[test]
+fn a_machine_that_is_cut_off_keeps_no_shard_from_its_peers() {
+    let (mut world, _) = trained(3, 1);
+    world.agents[THIRD].unreachable = vec![MachineId(0), MachineId(1)];
+    world.pass(seconds(2));
+    world.report(PARAMETER, Report::Leaving);
+    expect_released(&mut world);
+}
+
+#[test]
+fn a_machine_that_has_stuttered_takes_a_shard_that_has_nowhere_else_to_go() {
+    let mut job = Job::new(2, 1);
+    job.world.disconnect(COMPUTE);
+    job.run_calmly(8, 150);
+    job.world.agents[OTHER].task_lag = Duration::from_millis(400);
+    job.run_calmly(60, 150);
+    job.world.agents[OTHER].task_lag = Duration::ZERO;
+    job.world.report(PARAMETER, Report::Leaving);
+    expect_released(&mut job.world);
+    assert!(job.world.coordinator.cx.health.stutter(MachineId(1)).is_some());
+}
+
+#[test]
+fn levelling_is_given_up_rather_than_hold_steps_back_for_a_slow_newcomer() {
+    // The passes are slow from the first, or only the last is.
+    for quick_passes in [0, 1] {
+        let (mut world, mut client) = trained(2, 2);
+        world.call(&mut client, Request::Reshard(vec![("v".into(), 4)])).unwrap();
+        add_machine(&mut world);
+        world.agents[THIRD].passes = Some(Vec::new());
+        while !is_receiving(&world, THIRD) {
+            assert!(world.now < seconds(60));
+            world.pass(crate::TICK);
+        }
+        for pass in 0..4 {
+            if pass >= quick_passes {
+                let call = world.submit(&mut client, &format!("{pass}"));
+                world.pass(seconds(7));
+                assert!(matches!(world.reply(&client, call), Some(Ok(_))), "pass {pass} held a step back");
+            }
+            let passes = world.agents[THIRD].passes.replace(Vec::new()).unwrap();
+            passes.into_iter().for_each(|order| world.chore(THIRD, order));
+            world.pass(crate::TICK);
+        }
+        assert!(!holds(&world, THIRD) && !is_receiving(&world, THIRD));
+    }
+}
+
+#[test]
+fn orderly_restarts_are_not_held_against_a_machine() {
+    let (mut world, _) = trained(2, 1);
+    for _ in 0..4 {
+        world.report(PARAMETER, Report::Leaving);
+        expect_released(&mut world);
+        world.disconnect(PARAMETER);
+        world.reboot(PARAMETER);
+        world.join(PARAMETER);
+        world.pass(seconds(10));
+        assert!(holds(&world, PARAMETER));
+    }
+}
+
+/// Says whether a new agent gets the first machine's name.
+fn admits(world: &mut World, change: impl Fn(&mut Join)) -> bool {
+    let connection = ConnectionId(world.fresh_id());
+    let mut join = Join { incarnation: Incarnation(77), ..world.introduction(PARAMETER) };
+    change(&mut join);
+    world.input(Input::Report(connection, Report::Join(Box::new(join))));
+    !world.closed.contains(&connection)
+}
+
+#[test]
+fn a_drained_machine_stays_so_though_it_returns_with_other_memory() {
+    let (mut world, mut client) = trained(2, 1);
+    world.call(&mut client, Request::Drain("machine-0".into(), true)).unwrap();
+    world.pass(seconds(5));
+    world.disconnect(PARAMETER);
+    assert!(admits(&mut world, |join| join.tasks[0].memory_bytes *= 2));
+    let Ok(Reply::Status(status)) = world.call(&mut client, Request::Status) else { panic!() };
+    assert!(status.machines.iter().any(|it| it.name == "machine-0" && it.up && it.draining));
+}
+
+#[test]
+fn an_agent_on_another_host_waits_out_the_grace_of_a_silent_machine_that_has_an_only_copy() {
+    let elsewhere = |join: &mut Join| join.address = "elsewhere:1".into();
+    for copies in [1, 2] {
+        let (mut world, _) = trained(2, copies);
+        world.agents[PARAMETER].is_silent = true;
+        world.pass(seconds(8));
+        assert_eq!(admits(&mut world, elsewhere), copies == 2);
+        world.pass(world.settings.shard_grace);
+        assert!(admits(&mut world, elsewhere));
+    }
+}
+
+#[test]
+fn no_machine_is_ready_while_an_only_copy_is_awaited() {
+    let (mut world, _) = trained(2, 1);
+    world.disconnect(PARAMETER);
+    world.report(OTHER, Report::AwaitsReadiness);
+    world.pass(seconds(5));
+    assert!(!world.agents[OTHER].is_ready);
+    world.join(PARAMETER);
+    world.pass(seconds(2));
+    assert!(world.agents[OTHER].is_ready);
+}
