@@ -19,6 +19,7 @@ const THIRD: usize = 3;
 fn trained(machines: usize, copies: u32) -> (World, Client) {
     let mut world = World::new();
     world.disconnect(COMPUTE);
+    (machines..2).for_each(|machine| world.disconnect(machine));
     (2..machines).for_each(|_| add_machine(&mut world));
     let mut client = world.stranger("run", None);
     world.open(&mut client).unwrap();
@@ -128,8 +129,7 @@ fn a_machine_that_has_stuttered_takes_a_shard_that_has_nowhere_else_to_go() {
 fn levelling_is_given_up_rather_than_hold_steps_back_for_a_slow_newcomer() {
     // The passes are slow from the first, or only the last is.
     for quick_passes in [0, 1] {
-        let (mut world, mut client) = trained(2, 2);
-        world.call(&mut client, Request::Reshard(vec![("v".into(), 4)])).unwrap();
+        let (mut world, mut client) = trained(1, 1);
         add_machine(&mut world);
         world.agents[THIRD].passes = Some(Vec::new());
         while !is_receiving(&world, THIRD) {
