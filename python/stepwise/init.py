@@ -101,6 +101,8 @@ class Import:
     """The rows that `"repeat"` leaves out, if no column of the graph says so."""
     warm: Warm | None = None
     """What made it, if it is part of a whole model's warm start."""
+    names: tuple[str, ...] = ()
+    """Those by which that may know the variable."""
 
     def __post_init__(self) -> None:
         if isinstance(self.rest, str) and self.rest != REPEAT:
@@ -125,17 +127,30 @@ class Warm:
     moved: Mapping[str, Rest]
     state: bool
     _used_moves: set[str] = field(default_factory=set, repr=False)
+    _used_new: set[str] = field(default_factory=set, repr=False)
 
-    def __call__(self, name: str, own: Any) -> Any:
-        """What a variable starts as, given what it would start as otherwise."""
-        if any(_matches(name, pattern) for pattern in self.new):
+    def __call__(self, name: str, own: Any, *aliases: str) -> Any:
+        """What a variable starts as, given what it would start as otherwise, and any other names it has."""
+        names = (name, *aliases)
+        if self.is_new(*names):
             return own
-        patterns = [name] if name in self.moved else [it for it in self.moved if _matches(name, it)]
+        patterns = [it for it in names if it in self.moved]
+        patterns += [it for it in self.moved if any(_matches(each, it) for each in names)]
         self._used_moves.update(patterns[:1])
         rest = self.moved[patterns[0]] if patterns else None
         if isinstance(rest, str) and rest == APPEND:
             rest = distribution_of(name, own)
-        return Import(self.source, rest, self.state, warm=self)
+        return Import(self.source, rest, self.state, warm=self, names=names)
+
+    def is_new(self, *names: str) -> bool:
+        """Whether the variable of these names starts from its own initializer."""
+        patterns = [it for it in self.new if any(_matches(name, it) for name in names)]
+        self._used_new.update(patterns)
+        return bool(patterns)
+
+    def unused_new(self) -> list[str]:
+        """The patterns in `new` that no variable has matched."""
+        return [pattern for pattern in self.new if pattern not in self._used_new]
 
     def unused_moves(self) -> list[str]:
         """The patterns in `moved` that no variable has matched."""
@@ -176,6 +191,7 @@ def warm(
     Args:
         workspace: As for `from_checkpoint`, like `checkpoint`, `state` and `owner`.
         new: Names, or patterns with `*`, of the variables that start from their own initializers.
+            They may be of optimizer state.
         moved: By name or pattern, how a variable has changed: `columns`, `"repeat"`, or a number or an
             initializer for new rows and columns that come last. `"append"` takes its own initializer for
             those, or the mean and the deviation of its own first values if they are an array.

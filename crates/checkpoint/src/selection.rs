@@ -20,8 +20,10 @@ impl Selection {
     /// The chosen ones among a checkpoint's variables, in the order that they were created.
     pub fn of<'a>(&self, state: &'a SavedState) -> Vec<&'a SavedVariable> {
         let patterns: Vec<_> = self.patterns.iter().map(|pattern| WildMatch::new(pattern)).collect();
+        let is_named =
+            |name: &str| patterns.is_empty() || patterns.iter().any(|pattern| pattern.matches(name));
         let is_chosen = |variable: &Variable| {
-            (patterns.is_empty() || patterns.iter().any(|pattern| pattern.matches(&variable.name)))
+            (is_named(&variable.name) || table_indexed_by(state, variable).is_some_and(is_named))
                 && !(self.weights_only && is_only_for_training(state, variable))
         };
         state.variables.values().filter(|saved| is_chosen(&saved.declaration.variable)).collect()
@@ -38,6 +40,14 @@ impl Selection {
         let kind = if self.weights_only { "weight" } else { "variable" };
         Err(StoreError::Invalid(format!("the checkpoint has no {kind} '{pattern}'")))
     }
+}
+
+/// The name of the table by key whose index this is. Its rows mean nothing without that.
+fn table_indexed_by<'a>(state: &SavedState, index: &'a Variable) -> Option<&'a str> {
+    let name = index.name.strip_suffix("/keys")?;
+    let shapes = (&index.shape[..], &state.variable(name)?.declaration.variable.shape[..]);
+    (index.dtype == DType::I64 && matches!(shapes, (&[buckets, ways], &[rows, _]) if buckets * ways == rows))
+        .then_some(name)
 }
 
 /// The last parts of the names that the package's optimizers give their state for a variable `NAME`, and of its other records about that.

@@ -161,15 +161,14 @@ impl PyGraph {
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
     }
 
-    /// Whether the ids of a variable's lookups are computed from a hash; for each `hash(x) % n` in that, the fixed `n` and the
-    /// [`recipe`] of `x`; and all the integers that they come from.
+    /// Whether the ids of a variable's lookups are computed from a hash; for each `hash(x) % n` in that, and each bare `x % n`
+    /// of named values, the fixed `n`, the [`recipe`] of `x` and whether it is bare; and all the integers that they come from.
     fn id_sources(
         &self,
         variable: u32,
         names: BTreeMap<PyValue, String>,
-    ) -> (bool, BTreeSet<(i64, String)>, BTreeSet<PyValue>) {
-        let lookups = self.graph.nodes().iter().filter(|node| node.op == Op::Lookup(VariableRef(variable)));
-        let mut pending: Vec<Value> = lookups.map(|node| node.inputs[0]).collect();
+    ) -> (bool, BTreeSet<(i64, String, bool)>, BTreeSet<PyValue>) {
+        let mut pending = row_ids(&self.graph, VariableRef(variable));
         let (mut seen, mut has_hash, mut moduli) = (BTreeSet::new(), false, BTreeSet::new());
         let is_named = |op: &Op, name: &str| matches!(op, Op::Pure(pure) if pure.name() == name);
         while let Some(Value { node: id, output }) = pending.pop() {
@@ -178,12 +177,14 @@ impl PyGraph {
                 continue;
             }
             if is_named(&node.op, "mod")
-                && is_named(&self.graph.node(node.inputs[0].node).op, "hash")
                 && let Op::Pure(Pure::Constant(modulus)) = &self.graph.node(node.inputs[1].node).op
-                && modulus.dtype() == stepwise_tensor::DType::I64
+                && let Ok(modulus) = stepwise_tensor::kernels::cast(modulus, stepwise_tensor::DType::I64)
             {
-                let hashed = recipe(&self.graph, node.inputs[0], &names);
-                moduli.extend(modulus.values::<i64>().iter().map(|&it| (it, hashed.clone())));
+                let is_bare = !is_named(&self.graph.node(node.inputs[0].node).op, "hash");
+                let (hashed, is_of_named) = recipe(&self.graph, node.inputs[0], &names);
+                if is_of_named || !is_bare {
+                    moduli.extend(modulus.values::<i64>().iter().map(|&it| (it, hashed.clone(), is_bare)));
+                }
             }
             match &node.op {
                 op if is_named(op, "hash") => has_hash = true,
@@ -521,8 +522,34 @@ impl PyStep {
     }
 }
 
-/// Spells out how a value is computed from named ones, in a way that does not depend on the rest of the graph.
-fn recipe(graph: &Graph, value: Value, names: &BTreeMap<PyValue, String>) -> String {
+/// The ids by which rows are taken from a variable, or from what is computed from it and has as many.
+fn row_ids(graph: &Graph, variable: VariableRef) -> Vec<Value> {
+    let rows = graph.variable(variable).shape.first().copied();
+    let (mut is_by_row, mut ids) = (Vec::<bool>::new(), Vec::new());
+    for node in graph.nodes() {
+        let mut inputs = node.inputs.iter().map(|input| is_by_row[input.node.index()]);
+        let (looked_up, follows) = match &node.op {
+            Op::Read(it) => (None, *it == variable),
+            Op::Lookup(it) => ((*it == variable).then_some(0), false),
+            Op::Pure(Pure::Gather(it)) if it.axis == 0 => ((inputs.next() == Some(true)).then_some(1), false),
+            // A product has the rows of its first factor alone.
+            Op::Pure(pure) if pure.name() == "matmul" || pure.is_fused() => {
+                (None, inputs.next() == Some(true))
+            }
+            _ => (None, inputs.any(|it| it)),
+        };
+        ids.extend(looked_up.map(|input| node.inputs[input]));
+        let length = node.outputs.first().and_then(|ty| ty.dims.first()?.known());
+        let has_its_axes =
+            node.outputs.first().is_some_and(|ty| ty.dims.len() == graph.variable(variable).shape.len());
+        is_by_row.push(follows && has_its_axes && length == rows);
+    }
+    ids
+}
+
+/// Spells out how a value is computed from named ones, in a way that does not depend on the rest of the graph, and says
+/// whether there are any.
+fn recipe(graph: &Graph, value: Value, names: &BTreeMap<PyValue, String>) -> (String, bool) {
     let (mut pending, mut seen, mut words) = (vec![value], BTreeSet::new(), Vec::new());
     while let Some(Value { node: id, output }) = pending.pop() {
         let node = graph.node(id);
@@ -538,5 +565,5 @@ fn recipe(graph: &Graph, value: Value, names: &BTreeMap<PyValue, String>) -> Str
             pending.extend(&node.inputs);
         }
     }
-    words.join(" ")
+    (words.join(" "), names.values().any(|name| words.contains(name)))
 }

@@ -79,7 +79,6 @@ class Graph:
         """For some variables, whether a session has them as an older release declared them, given a step."""
         self._compile_checks: list[Callable[..., None]] = [
             self._warm_starts.refuse_cold,
-            self._warm_starts.refuse_lost_keys,
             refuse_other_hashes,
         ]
         """Each may refuse a step, given the session that has compiled it, the step and its explanation."""

@@ -9,12 +9,15 @@ from __future__ import annotations
 
 import contextvars
 import hashlib
+import warnings
 from collections import defaultdict
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
-from stepwise._graph.origin import graph_error
+from stepwise._graph.lock import exclusive
+from stepwise._graph.origin import graph_error, user_line
+from stepwise._graph.tables import is_by_key
 from stepwise.errors import Denied, GraphError
 
 if TYPE_CHECKING:
@@ -27,19 +30,24 @@ if TYPE_CHECKING:
 RECORD = "/hashed"
 _MOST_HASHES = 16
 """A record has a row of three numbers for each way of hashing. Those beyond so many are not compared."""
-_UNUSED, _COLUMN, _OPERATION = range(3)
+_UNUSED, _COLUMN, _OPERATION, _REMAINDER = range(4)
 
 
 class Hash(NamedTuple):
-    """As in `sw.data.hashed`, or else `sw.hash(x) % buckets`."""
+    """As in `sw.data.hashed`, or else `sw.hash(x) % buckets`, or just `x % buckets`."""
 
     buckets: int
     reserve: int
     is_column: bool
+    is_bare: bool = False
 
     def __str__(self) -> str:
         column = f"sw.data.hashed({self.buckets}, reserve={self.reserve})"
-        return column if self.is_column else f"sw.hash(x) % {self.buckets}"
+        return column if self.is_column else f"{'x' if self.is_bare else 'sw.hash(x)'} % {self.buckets}"
+
+    @property
+    def kind(self) -> int:
+        return _COLUMN if self.is_column else _REMAINDER if self.is_bare else _OPERATION
 
 
 class _Record(NamedTuple):
@@ -56,6 +64,7 @@ def hashes_of(table: Variable) -> tuple[bool, set[Hash]]:
     return is_hashed, {it for _, it in features}
 
 
+@exclusive
 def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Hash]]]:
     """As `hashes_of`, with what each hash is of. A column goes by its name in the files, or in the batch."""
     graph, nodes = table.graph, table.graph._nodes
@@ -67,32 +76,38 @@ def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Ha
             if column.buckets is not None:
                 columns[value] = Hash(column.buckets, column.reserve, True)
     has_hash, moduli, values = nodes.native.id_sources(table._index, names)
-    if f"{table.name}/keys" in graph.variables:
+    if is_by_key(table.name, graph.variables):
         return has_hash, set()
     found = {(names[value], it) for value, it in columns.items() if value in values}
-    return has_hash or bool(found), found | {(of, Hash(it, 0, False)) for it, of in moduli if it > 0}
+    is_hashed = has_hash or bool(found)
+    # A bare remainder of a feature is its hash, unless the table has a proper one.
+    found |= {
+        (of, Hash(it, 0, False, is_bare)) for it, of, is_bare in moduli if it > 0 and is_bare != is_hashed
+    }
+    return is_hashed or any(it.buckets == len(table) for _, it in found), found
 
 
 def _encode(hashes: list[Hash], rows: int) -> np.ndarray:
     """It counts the rows that no id is hashed to, which stay none when the table's rows are repeated."""
-    record = [[_COLUMN if it.is_column else _OPERATION, rows - it.buckets, it.reserve] for it in hashes]
+    record = [[it.kind, rows - it.buckets, it.reserve] for it in hashes]
     return np.array(record + [[_UNUSED, 0, 0]] * (_MOST_HASHES - len(record)), np.int64)
 
 
 def hashes_in(record: np.ndarray, rows: int) -> list[Hash]:
     """Given the value of `NAME/hashed`, and the table's rows."""
     used = (it for it in record.tolist() if it[0] != _UNUSED)
-    return [Hash(rows - spare, reserve, kind == _COLUMN) for kind, spare, reserve in used]
+    return [Hash(rows - spare, reserve, kind == _COLUMN, kind == _REMAINDER) for kind, spare, reserve in used]
 
 
 def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     """Refuses a step that hashes ids to a table otherwise than its rows were trained with."""
     graph = step.graph
-    if graph is None or not any(name in ("read_batch", "hash") for name, _ in step.native.operations()):
+    if graph is None or not any(name in ("read_batch", "mod") for name, _ in step.native.operations()):
         return
     tables = {}
     for table in (graph.variables[name] for name in sorted(set(step.native.read_variables()))):
-        if table.ndim and table.trainable and (hashes := _fitting(table, hashes_of(table)[1])):
+        is_of_model = table._role in (None, "Weight") and table.name not in graph._tallies
+        if table.ndim and is_of_model and (hashes := _fitting(table, hashes_of(table)[1])):
             tables[table.name + RECORD] = _Record(table, hashes)
     if not tables:
         return
@@ -107,6 +122,8 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     for name, recorded in _compare(session, graph, tables, held).items():
         if len(recorded) > 1:
             features |= _feature_records(tables[name].table)
+    if absent - held:
+        _warn_of_trust(session, {name: tables[name] for name in sorted(absent - held)})
     try:
         if features:
             _compare(session, graph, features, held)
@@ -116,6 +133,21 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
             if info.name in features and info.name not in held:
                 session._drop(info.name)
         raise
+
+
+def _warn_of_trust(session: Session, made: dict[str, _Record]) -> None:
+    """Warns of those new records whose tables are older, so that nothing says how they were trained."""
+    began, notes = {info.name: info.provenance for info in session.variables()}, session._notes
+    for name, (table, hashes, _) in made.items():
+        source, fit = began.get(table.name), table.graph._warm_starts.fit_of(table.name)
+        is_older = notes.found.get(table.name) or (source and source.workspace and "Moved" not in (fit or ()))
+        if is_older and not began.get(name) and notes.drops.isdisjoint([name, table.name]):
+            warnings.warn(
+                f"at {user_line()}: nothing records how ids were hashed to {table.name!r}, so its rows are "
+                f"taken to be for {' and '.join(map(str, hashes))}. If they were trained under another hash, "
+                f"drop {name!r} and go back to that one",
+                stacklevel=1,
+            )
 
 
 def _record_unreserved(session: Session, graph: Graph, absent: dict[str, _Record], held: set[str]) -> None:

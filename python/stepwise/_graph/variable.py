@@ -2,9 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
-from contextvars import ContextVar
-from types import MappingProxyType
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import numpy as np
@@ -20,9 +17,6 @@ from stepwise._ops.base import constant
 
 if TYPE_CHECKING:
     from stepwise._graph.graph import Graph
-
-by_key: ContextVar[Mapping[str, Callable[[Any], Tensor]]] = ContextVar("by_key", default=MappingProxyType({}))
-"""While an imported model is translated: the lookup that stands for `gather` of these variables."""
 
 
 class Change(NamedTuple):
@@ -108,7 +102,7 @@ class Variable(Tensor):
 
     def gather(self, rows: Any) -> Tensor:
         """Those rows, shaped as `rows` and then a row. An id outside `0 <= id < len(v)` fails the step."""
-        return by_key.get().get(self.name, self._lookup)(rows)
+        return self._lookup(rows)
 
     def _lookup(self, rows: Any) -> Tensor:
         return widened(emit(encode({"Lookup": self._index}), [self._ids(rows, "gather from")], self._nodes))

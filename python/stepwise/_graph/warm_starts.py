@@ -6,9 +6,6 @@ Only then is it known what state an optimizer has added, and which tables are lo
 from __future__ import annotations
 
 import dataclasses
-import functools
-import json
-from collections import defaultdict
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -18,7 +15,6 @@ from stepwise._graph import delays, dtypes
 from stepwise._graph.hashed_tables import RECORD, hashes_of
 from stepwise._graph.nodes import encode
 from stepwise._graph.origin import graph_error
-from stepwise.errors import CheckpointError, Denied, InvalidRequest
 from stepwise.init import REPEAT, Columns, Import, Initializer, Warm
 
 if TYPE_CHECKING:
@@ -67,6 +63,19 @@ class WarmStarts:
                     found[encode(saved)] = saved, is_whole
         return list(found.values())
 
+    def fit_of(self, name: str) -> Any:
+        """The native fit of a variable's warm start, if it has one."""
+        return None if (plan := self._plan(name)) is None else plan.fit
+
+    def own_checkpoint(self, name: str) -> dict[str, Any] | None:
+        """The checkpoint that a variable is to start from, unless it only follows another variable."""
+        plan = (
+            self._plan(name, fits=False)
+            if name in self._graph.variables and not self.leader_of(name)
+            else None
+        )
+        return plan.source.get("Checkpoint") if plan else None
+
     def leader_of(self, name: str) -> str | None:
         """The variable whose warm start this one follows, as its state."""
         leader = self._leader(name) if name in self._bookkeeping and name not in self._imports else None
@@ -99,7 +108,7 @@ class WarmStarts:
         if isinstance(init, Initializer) or (not isinstance(init, Import) and not np.ndim(init)):
             self.own.setdefault(name, init)
 
-    def apply(self, step: _core.Step) -> _core.Step:
+    def apply(self, step: _core.Step, trains: bool) -> _core.Step:
         """The step, with a source and a fit for each of its variables that has a warm start."""
         if not self._imports and self._default is None:
             return step
@@ -107,6 +116,13 @@ class WarmStarts:
         for warm in {plan.start.warm for plan in plans.values()}:
             if warm is not None and (unused := warm.unused_moves()):
                 raise graph_error("warm", f"moved= has {unused}, which no variable of the model matches")
+            if warm is not None and trains and warm.unused_new():
+                # State is matched as it is planned, and some may be of another step.
+                for name in self._bookkeeping:
+                    self._plan(name, fits=False)
+                    warm.is_new(name)
+                if unused := warm.unused_new():
+                    raise graph_error("warm", f"new= has {unused}, which no variable of the model matches")
         imports = {
             name: (
                 encode([plan.source, plan.fit, plan.start.is_optional, plan.start.is_fork]),
@@ -126,36 +142,13 @@ class WarmStarts:
                 "they began cold. Use another workspace or session.drop(name), or remove the warm start",
             )
 
-    def refuse_lost_keys(self, session: Any, step: Any, _: object) -> None:
-        """Refuses a step that would look rows up by number, if they come from a table by key."""
-        sources: dict[tuple[Any, ...], dict[str, str]] = defaultdict(dict)
-        operations = functools.cache(lambda: {name for name, _ in step.native.operations()})
-        for name, _origin, source in step.native.imports():
-            saved, table = json.loads(source).get("Checkpoint"), self._graph.variables[name]
-            is_plain = saved and table.ndim == 2 and f"{name}/keys" not in self._graph.variables
-            if is_plain and f"gather from '{name}'" in operations():
-                source = saved["checkpoint"], saved["workspace"], saved["owner"]
-                sources[source][f"{saved['variable']}/keys"] = name
-        for (checkpoint, workspace, owner), tables in sources.items():
-            # A job that goes on from its own state may have outlived its source.
-            try:
-                contents = session.saved_variables(checkpoint, workspace=workspace, owner=owner)
-            except (CheckpointError, Denied, InvalidRequest):
-                continue
-            for name in (tables[it.name] for it in contents if it.name in tables and it.dtype == "int64"):
-                raise graph_error(
-                    f"variable {name!r}",
-                    "it starts from a table by key, whose rows mean nothing without their keys. Declare "
-                    "it with sw.nn.KeyedEmbedding or keyed=, in another workspace or after session.drop",
-                )
-
     def _native(self, name: str, rest: Any) -> str | np.ndarray:
         variable = self._graph.variables[name]
         if isinstance(rest, Initializer):
             return rest.encode(name, variable.shape)
         return dtypes.to_array(rest, variable.dtype)
 
-    def _plan(self, name: str) -> _Plan | None:
+    def _plan(self, name: str, fits: bool = True) -> _Plan | None:
         variable, start = self._graph.variables[name], self._imports.get(name)
         if start is None and name in self._bookkeeping and name not in self.unsteady:
             if (leader := self._leader(name)) is not None:
@@ -167,7 +160,7 @@ class WarmStarts:
         if start is None:
             return None
         rest = self.own.get(name, 0) if start.is_optional and start.rest is None else start.fill
-        return _Plan(start, start.source(name), self._fit(variable, start), rest)
+        return _Plan(start, start.source(name), self._fit(variable, start) if fits else None, rest)
 
     def _counts_one_run(self, name: str) -> bool:
         """A dataset's position and a metric's counts are no part of a model."""
@@ -184,15 +177,19 @@ class WarmStarts:
 
     def _following(self, state: Variable, leader: Variable) -> _Plan | None:
         plan, is_needed = self._plan(leader.name), self.attached.get(state.name, False)
-        if plan is None or "Upload" in plan.source or not (plan.start.state or state.name in self.attached):
+        if plan is None or "Upload" in plan.source:
             return None
-        if state.name == leader.name + RECORD and isinstance(plan.start.rest, Columns):
+        warm, part, rest = plan.start.warm, state.name.removeprefix(leader.name), plan.start.rest
+        is_new = warm is not None and warm.is_new(state.name, *(it + part for it in plan.start.names))
+        if state.name not in self.attached and (is_new or not plan.start.state):
+            return None
+        if part == RECORD and isinstance(rest, Columns) and rest.axis % leader.ndim == 0:
             # Rows that are moved by hand may be moved to suit another hash.
             return None
         ((kind, fields),), fit = plan.source.items(), plan.fit
         key = "variable" if kind == "Checkpoint" else "tensor"
-        source = {kind: fields | {key: fields[key] + state.name.removeprefix(leader.name)}}
-        if not state.shape or state.name.removeprefix(leader.name) in (RECORD, delays.RECORD):
+        source = {kind: fields | {key: fields[key] + part}}
+        if not state.shape or part in (RECORD, delays.RECORD):
             fit = "Exact"
         elif isinstance(fit, dict) and "Moved" in fit:
             axes = fit["Moved"]["axis"] + 1

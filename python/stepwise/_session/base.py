@@ -16,8 +16,9 @@ import numpy as np
 
 from stepwise._graph import hashed_tables
 from stepwise._graph.origin import graph_error
+from stepwise._graph.tables import KEYS, is_by_key
 from stepwise._graph.variable import Variable
-from stepwise._session import claims, export, growth, pending, running, write
+from stepwise._session import claims, export, growth, kinds, pending, running, write
 from stepwise._session.arguments import (
     NoSuchVariable,
     checked_name,
@@ -292,6 +293,7 @@ class Session(Backend):
             self._notes.tell_listeners([loss])
         try:
             self._accept([loss], is_asked_for=True)
+            kinds.drop_left_indexes(self, loss.undone_drops)
         except Error:
             # It has happened, so this must not raise. The next call is told of the loss instead.
             return loss
@@ -358,9 +360,14 @@ class Session(Backend):
         def export_from(snapshot: Snapshot) -> None:
             wanted = {info.name: info.name for info in snapshot.variables} if variables is None else variables
             chosen = {key: find(snapshot.variables, name_of(variable)) for key, variable in wanted.items()}
-            export.write(path, chosen, snapshot, progress)
+            held = {info.name: info for info in snapshot.variables}
+            indexes = {
+                key + KEYS: held[it.name + KEYS] for key, it in chosen.items() if is_by_key(it.name, held)
+            }
+            export.write(path, chosen | indexes | chosen, snapshot, progress)
 
-        scope = None if variables is None else dict.fromkeys(map(name_of, variables.values()), ALL_ROWS)
+        names = [name_of(it) + part for it in (variables or {}).values() for part in ("", KEYS)]
+        scope = None if variables is None else dict.fromkeys(names, ALL_ROWS)
         self._with_snapshot(export_from, scope)
 
     @staged

@@ -138,7 +138,8 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     native = nodes.native.prune(fed_values, fetched, roots, plotted)
     if indexes := _lacking_indexes(nodes, native):
         native = nodes.native.prune(fed_values, fetched, roots + indexes, plotted)
-    native = native if nodes.graph is None else nodes.graph._warm_starts.apply(native)
+    trainings = trainings_in(nodes.graph, roots + computed)
+    native = native if nodes.graph is None else nodes.graph._warm_starts.apply(native, bool(trainings))
     for check in () if nodes.graph is None else nodes.graph._write_checks:
         check(dict.fromkeys(native.updated_variables()))
     _refuse_if_idle(nodes, [effect for effect in effects if isinstance(effect, Tensor)])
@@ -153,7 +154,6 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
         for position, (name, origin) in enumerate(native.inputs())
     )
     resets = _resets(nodes, fed_values, roots + computed)
-    trainings = trainings_in(nodes.graph, roots + computed)
     return BuiltStep(native, nodes.graph, feeds, tuple(fetches), resets, trainings)
 
 

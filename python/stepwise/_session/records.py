@@ -188,14 +188,15 @@ class VariableInfo:
     """Where each shard begins."""
     provenance: Provenance | None = field(default=None, compare=False)
     """What a warm start copied it from, if that is recorded."""
+    _replaces_saved: bool = field(default=False, compare=False, repr=False)
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
         """Makes one from the leader's reply."""
         held = tuple(fields["homes"]), tuple(map(tuple, fields["standbys"]))
         divided = fields["shards"], tuple(fields["first_rows"])
-        began = Provenance.from_wire(fields["provenance"])
-        return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), *held, *divided, began)
+        began = Provenance.from_wire(fields["provenance"]), fields["replaces_saved"]
+        return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), *held, *divided, *began)
 
 
 @dataclass(frozen=True)

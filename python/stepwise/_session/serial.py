@@ -210,7 +210,14 @@ class SerialSession(Session):
     def variables(self) -> list[VariableInfo]:
         with self._turn():
             infos = variables_of(self._open)
-            return [dataclasses.replace(it, provenance=self._copied.get(it.name)) for it in infos]
+            saved = self._saved.get(None)
+            later = {name for name, it in saved.ids.items() if self._ids.get(name) != it} if saved else ()
+            return [
+                dataclasses.replace(
+                    it, provenance=self._copied.get(it.name), _replaces_saved=it.name in later
+                )
+                for it in infos
+            ]
 
     def drop_workspace(self) -> None:
         self.close()

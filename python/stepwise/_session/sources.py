@@ -3,38 +3,40 @@
 from __future__ import annotations
 
 import dataclasses
+import functools
 import json
 from typing import TYPE_CHECKING, Any
 
 from stepwise._graph.origin import graph_error
 from stepwise._session.built import BuiltStep
-from stepwise.errors import CheckpointError
+from stepwise.errors import CheckpointError, Denied, Error, InvalidRequest
 
 if TYPE_CHECKING:
     from stepwise._graph.graph import Graph
     from stepwise._session.base import Session
+    from stepwise._session.records import VariableInfo
 
 
 class Begun:
     """The checkpoints that a graph's variables have already started from, in a session's workspace."""
 
     def __init__(self, session: Session, graph: Graph) -> None:
-        self._starts, self._workspace = graph._warm_starts, session.workspace
-        self.provenance = {info.name: info.provenance for info in session.variables()}
-        self._unnamed: dict[str, str] = {}
+        self._workspace, self.held = session.workspace, {info.name: info for info in session.variables()}
+        self.provenance = {name: info.provenance for name, info in self.held.items()}
+        self._meant: dict[tuple[str, str | None], str] = {}
         for name, began in self.provenance.items():
-            is_weight = began and name in self._starts and graph.variables[name].trainable
-            saved = self._starts.source_of(name).get("Checkpoint") if is_weight else None
-            if began and saved and saved["checkpoint"] is None and saved["workspace"] == began.workspace:
-                self._unnamed.setdefault(saved["workspace"], began.version)
+            saved = graph._warm_starts.own_checkpoint(name) if began else None
+            if began and saved and saved["workspace"] == began.workspace:
+                self._meant.setdefault((saved["workspace"], saved["checkpoint"]), began.version)
 
     def checkpoint_for(self, saved: dict[str, Any], leader: str | None = None) -> str | None:
         """Which checkpoint a native source stands for. State takes that of its `leader`."""
         if (began := self.provenance.get(leader or "")) and began.workspace == saved["workspace"]:
             return began.version
         # A workspace's own variables have gone on since, so its last checkpoint suits them best.
-        is_foreign = saved["workspace"] != self._workspace
-        return saved["checkpoint"] or (self._unnamed.get(saved["workspace"]) if is_foreign else None)
+        if saved["workspace"] == self._workspace:
+            return saved["checkpoint"]
+        return self._meant.get((saved["workspace"], saved["checkpoint"]), saved["checkpoint"])
 
 
 def pinned(session: Session, built: BuiltStep) -> BuiltStep:
@@ -42,25 +44,58 @@ def pinned(session: Session, built: BuiltStep) -> BuiltStep:
     sources = {name: json.loads(source).get("Checkpoint") for name, _, source in built.native.imports()}
     if built.graph is None or not any(sources.values()):
         return built
-    begun, changed, checked = Begun(session, built.graph), {}, set()
+    begun, starts, changed = Begun(session, built.graph), built.graph._warm_starts, {}
+
+    @functools.cache
+    def id_of(*address: Any) -> str | Error:
+        try:
+            return session._contents(*address)[0].id
+        except (CheckpointError, Denied, InvalidRequest) as error:
+            return error
+
     for name, saved in sources.items():
-        if not saved or name in begun.provenance:
+        if name in begun.held:
+            _refuse_successor(session, built.graph, begun.held[name])
+        if not saved or name in begun.held:
             continue
-        checkpoint = begun.checkpoint_for(saved, built.graph._warm_starts.leader_of(name))
-        if checkpoint == saved["checkpoint"]:
+        (workspace, asked), leader = (saved["workspace"], saved["checkpoint"]), starts.leader_of(name)
+        checkpoint, now = begun.checkpoint_for(saved, leader), id_of(workspace, asked, saved["owner"])
+        seen = session._notes.meanings.setdefault((workspace, asked), set())
+        seen.update([now] if isinstance(now, str) else [])
+        if checkpoint == asked:
             continue
-        changed[name] = json.dumps({"Checkpoint": saved | {"checkpoint": checkpoint}})
-        if (address := (saved["workspace"], checkpoint, saved["owner"])) not in checked:
-            checked.add(address)
-            try:
-                session._contents(*address)
-            except CheckpointError as error:
-                raise graph_error(
-                    f"variable {name!r}",
-                    f"it must start from the same checkpoint as the rest of its model, but {error}. Start "
-                    "again from one that is kept under a name, or pass state=False if it is optimizer state",
-                ) from None
+        if asked and name in starts and checkpoint not in seen:
+            # The name may have moved, or the program may have been given another.
+            problem = f"that is {checkpoint!r}, and {asked!r} is not. Give that id, or use another workspace"
+        elif isinstance(error := id_of(workspace, checkpoint, saved["owner"]), CheckpointError):
+            problem = (
+                f"{error}. Start again from one that is kept under a name, or pass state=False for state"
+            )
+        else:
+            changed[name] = json.dumps({"Checkpoint": saved | {"checkpoint": checkpoint}})
+            continue
+        raise graph_error(
+            f"variable {name!r}",
+            f"it must start from the same checkpoint as the rest of its model, but {problem}",
+        )
     return dataclasses.replace(built, native=built.native.with_sources(changed)) if changed else built
+
+
+def _refuse_successor(session: Session, graph: Graph, info: VariableInfo) -> None:
+    """A variable that is to start from its own last save has not gone on from that if it was made anew."""
+    is_copy = info.provenance is not None and info.provenance.workspace == session.workspace
+    starts = graph._warm_starts
+    if (
+        info._replaces_saved
+        and not is_copy
+        and info.name in starts
+        and starts.goes_on(info.name, session.workspace)
+    ):
+        raise graph_error(
+            "compile",
+            f"the warm start of {info.name!r} cannot be made: since the last save it was dropped, and "
+            "then began cold in another step. Stop that step, and drop the variable again before any save",
+        )
 
 
 def refuse_mixed(session: Session, built: BuiltStep) -> None:

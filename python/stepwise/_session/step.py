@@ -17,7 +17,7 @@ from stepwise._graph.lock import exclusive
 from stepwise._graph.tables import KEYS
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
-from stepwise._session import claims, evaluations, running, sources
+from stepwise._session import claims, evaluations, kinds, running, sources
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result
@@ -92,7 +92,9 @@ class Variant:
         self.updated = frozenset(built.native.updated_variables())
         datasets = built.graph._datasets if built.graph else []
         self._moved = [data.name for data in datasets if data.position.name in self.updated]
-        self.handle, self.explanation = session._compile(sources.pinned(session, built), placer)
+        pinned = sources.pinned(session, built)
+        kinds.refuse_other_kinds(session, pinned)
+        self.handle, self.explanation = session._compile(pinned, placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
         session._notes.row_state.update(_row_state(built).intersection(built.declared))
         self.unchecked: Explanation | None = self.explanation

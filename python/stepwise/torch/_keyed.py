@@ -11,8 +11,8 @@ import numpy as np
 import stepwise as sw
 from stepwise._graph.nodes import setting
 from stepwise._graph.origin import graph_error
-from stepwise._graph.variable import by_key
 from stepwise.init import distribution_of
+from stepwise.torch._translate.rules.table import lookups
 
 
 def declare(
@@ -46,15 +46,22 @@ def declare(
     )
 
 
-def translating(
-    tables: Mapping[str, sw.nn.KeyedEmbedding], add: Callable[..., list[Any]]
-) -> Callable[..., list[Any]]:
-    """`add`, which translates a call, with each of these tables looked up by key and used in no other way."""
+class ByKey:
+    """Has the calls of a module look some of its tables up by key, and use them in no other way."""
 
-    def add_by_key(*args: Any) -> list[Any]:
-        with setting(by_key, {table.name: table for table in tables.values()}):
+    def __init__(self, tables: Mapping[str, sw.nn.KeyedEmbedding]) -> None:
+        self._tables = tables
+        self._whole = {it.weight: sw.identity(it.weight) for it in tables.values()}
+
+    def weights(self, variables: Mapping[str, sw.Variable]) -> dict[str, Any]:
+        """What to translate with. A table is no variable there, so that no rule takes its rows by number."""
+        return {name: self._whole.get(it, it) for name, it in variables.items()}
+
+    def add(self, add: Callable[..., list[Any]], *args: Any) -> list[Any]:
+        """Makes a call of `add`, which translates."""
+        with setting(lookups, {self._whole[it.weight]: it for it in self._tables.values()}):
             outputs = add(*args)
-        for name, table in tables.items():
+        for name, table in self._tables.items():
             nodes, read = table.graph._nodes, table.weight._node
             roots = [nodes.value(x)[0] for x in outputs if isinstance(x, sw.Tensor)]
             if nodes.native.uses([], roots, [(read, read + 1)])[0]:
@@ -63,5 +70,3 @@ def translating(
                     f"it uses the whole of {name!r}, whose rows can only be looked up by key",
                 )
         return outputs
-
-    return add_by_key

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import functools
 import inspect
 import os
 import zlib
@@ -23,6 +25,7 @@ from stepwise.torch._translate.rules import RULES
 if TYPE_CHECKING:
     import torch
 
+    from stepwise._session.built import BuiltStep
     from stepwise._session.snapshot import Snapshot
 
 # Tracing swaps a module's weights and modes and patches PyTorch, so two threads must not do it at once.
@@ -47,8 +50,8 @@ def load(
 
     Args:
         module: Its parameters and buffers become variables of the same names. It may be on the meta device.
-        example_inputs: Arguments for the module, as a tuple, a dict of keywords, or just one. If they and
-            the weights have values, the translation is compared with PyTorch on them, and must agree.
+        example_inputs: Arguments for the module, as a tuple, a dict of keywords, or just one. The
+            translation is compared with PyTorch on them, and must agree.
         graph: Where the variables go.
         shards: How many shards each embedding table gets, or a count for each weight by name.
         init: Other first values than the module's, for some weights by name. Or a function from a weight's
@@ -73,6 +76,17 @@ def load(
 def operations() -> list[str]:
     """The ATen operations that have a rule. A module may also use any that PyTorch decomposes into these."""
     return sorted(RULES)
+
+
+def create_the_rest(weights: list[sw.Variable], session: sw.Session, step: BuiltStep, _: object) -> None:
+    """A step that trains any of a module's weights makes them all, since a server needs unused ones too."""
+    rest = {it.name: it for it in weights}
+    if rest.keys().isdisjoint(it.variable.name for it in step.trainings) or rest.keys() <= {*step.declared}:
+        return
+    if missing := [rest[it] for it in sorted(rest.keys() - {info.name for info in session.variables()})]:
+        # An older checkpoint lacks them, and training from it needs none.
+        with contextlib.suppress(sw.GraphError):
+            session.compile([it[np.zeros(0, np.int64)] if it.ndim else it for it in missing])
 
 
 class Model:
@@ -105,14 +119,17 @@ class Model:
         """Its tables by key, by their weights' names in the module."""
         with self._halves.widened():
             self._declare(shards, init, prefix, keyed)
+        self._by_key = _keyed.ByKey(self.keyed)
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed
-        self._calls = Calls(graph, self.variables, prefix, seed)
+        self._calls = Calls(graph, self._by_key.weights(self.variables), prefix, seed)
         self._calls.old_padding = {name: it.first_element for name, it in self._old_padding.items()}
         for name in self._tracer.unsaved:
             self._calls.watch_unsaved(name)
         constants = Constants(self._tracer, self.variables)
         graph._write_checks.append(constants.refuse_writes)
         graph._update_guards.append(constants.guard)
+        saved = [self.variables[name] for name, it in self._tracer.weights.items() if it.saved_as]
+        graph._compile_checks.append(functools.partial(create_the_rest, saved))
 
     def __repr__(self) -> str:
         return f"Model({type(self._module).__name__}, {len(self.parameters())} trainable variables)"
@@ -127,7 +144,8 @@ class Model:
         is_modules_own = "training" in inspect.signature(self._module.forward).parameters
         mode = self._training if is_modules_own else kwargs.pop("training", self._training)
         with _TRACING, in_mode(self._module, mode), self._halves.widened():
-            return self._tracer.call(args, kwargs, _keyed.translating(self.keyed, self._calls.add))
+            add = functools.partial(self._by_key.add, self._calls.add)
+            return self._tracer.call(args, kwargs, add, bool(self.keyed))
 
     def train(self, mode: bool | None = True) -> Model:
         """Makes later calls train or evaluate in every part, as in PyTorch, without changing the module.
@@ -217,11 +235,12 @@ class Model:
         doubt = f", since the write through .data at {write} is lost there" if write else ""
         for name, (names, tensor, _) in weights.items():
             default = defaults.get(name)
-            first = (
-                init(name, default)
-                if callable(init)
-                else next((given[it] for it in names if it in given), default)
-            )
+            if isinstance(init, sw.init.Warm):
+                first = init(name, default, *names, *(prefix + it for it in names))
+            elif callable(init):
+                first = init(name, default)
+            else:
+                first = next((given[it] for it in names if it in given), default)
             if dtype_name(tensor.dtype) not in dtypes.BY_NAME:
                 problems.append(
                     f"{name!r} is {tensor.dtype}, which Stepwise lacks: convert it, as module.float() does"

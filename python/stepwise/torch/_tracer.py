@@ -10,6 +10,7 @@ import contextlib
 import contextvars
 import functools
 import inspect
+import itertools
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
@@ -19,7 +20,6 @@ import torch
 import stepwise as sw
 from stepwise._graph import dtypes, replicas
 from stepwise._graph.nodes import ambient, setting
-from stepwise._graph.origin import graph_error
 from stepwise.torch._capture.arguments import Flattener, Spec, bind, rebuild, split_example
 from stepwise.torch._capture.export import Exported, export, for_tracing
 from stepwise.torch._capture.gradients import fused_optimizers
@@ -27,12 +27,14 @@ from stepwise.torch._capture.patches import uncollected
 from stepwise.torch._capture.script import script_state
 from stepwise.torch._capture.state import in_mode
 from stepwise.torch._program import Program, UnsupportedModel
+from stepwise.torch._translate.calls import conformed
 from stepwise.torch._translate.rules import Context
 from stepwise.torch._translate.rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._translate.translator import accepts, translate
-from stepwise.torch._verify.comparison import can_compare, differences
-from stepwise.torch._verify.inputs import inputs_to_run, resized
+from stepwise.torch._verify.comparison import differences
+from stepwise.torch._verify.inputs import inputs_to_run
 from stepwise.torch._verify.short_lengths import agree, needed_guards, wrong_lengths
+from stepwise.torch._verify.stand_ins import FOLDED_ROWS, needs_shortening, shortened
 from stepwise.torch._verify.untraced_run import differences_when_run
 from stepwise.torch._weights import dtype_name, to_array, weights_of
 
@@ -88,11 +90,14 @@ class Tracer:
         args: Sequence[Any],
         kwargs: Mapping[str, Any],
         add: Callable[[Program, list[sw.Tensor]], list[Any]],
+        has_keys: bool,
     ) -> Any:
         """The module's results, around the outputs that `add` gives for the right program and flat inputs."""
         flattener = Flattener()
         arguments = flattener.flatten(dict(bind(self._module, args, kwargs).arguments), self._example)
-        flattener.tensors = list(map(_conformed, flattener.tensors, flattener.examples))
+        flattener.tensors = [
+            _conformed(*it, has_keys) for it in zip(flattener.tensors, flattener.examples, strict=True)
+        ]
         self._refuse_synchronized_norms()
         self._compare_new_mode()
         exported = self._find_or_export(arguments, flattener.specs())
@@ -135,7 +140,7 @@ class Tracer:
             )
 
     def _compare_new_mode(self) -> None:
-        if self._modes() in self._compared or not can_compare(self.weights, self._flat.tensors):
+        if self._modes() in self._compared:
             return
         try:
             self._export_example()
@@ -147,17 +152,30 @@ class Tracer:
 
     def _compare_example(self) -> None:
         """Refuses the present mode if its translation is not what PyTorch computes for the example."""
-        if can_compare(self.weights, self._flat.tensors):
-            inputs, specs = list(map(to_array, self._flat.tensors)), self._flat.specs()
-            try:
-                program = self._find_or_export(self._arguments, specs).program
-            except UnsupportedModel:
-                # An example of one row is traced anew, and BatchNorm, for one, cannot take it.
-                program = self._export_example().program
-                inputs = resized(inputs, self._arguments, list(map(_with_varying_batch, specs)))
-            if found := differences(self._module, self.weights, program, self._arguments, inputs):
-                raise UnsupportedModel(found)
+        specs = self._flat.specs()
+        try:
+            program = self._find_or_export(self._arguments, specs).program
+        except UnsupportedModel:
+            # An example of one row is traced anew, and BatchNorm, for one, cannot take it.
+            program, specs = self._export_example().program, list(map(_with_varying_batch, specs))
+        inputs = inputs_to_run(program, self._arguments, specs, self._flat.tensors)
+        if all(torch.is_tensor(x) and not x.is_meta for x in self._flat.tensors):
+            inputs = itertools.islice(inputs, 1)
+        if needs_shortening(program, self.weights):
+            found = self._differences_in_miniature(list(inputs))
+        else:
+            found = differences(self._module, self.weights, program, self._arguments, inputs)
+        if found:
+            raise UnsupportedModel(found)
         self._compared.add(self._modes())
+
+    def _differences_in_miniature(self, inputs: list[list[np.ndarray]]) -> list[str]:
+        inputs = [[np.fmod(x, FOLDED_ROWS)[...] if x.dtype.kind == "i" else x for x in it] for it in inputs]
+        specs = [Spec(x.dtype.name, x.shape, (False,) * x.ndim) for x in inputs[0]]
+        with shortened(self._module):
+            weights = weights_of(self._module)
+            exported = export(self._module, weights, self._arguments, specs, self._foldable, lambda *_: True)
+            return differences(self._module, weights, exported.program, self._arguments, inputs)
 
     def _export_example(self) -> Exported:
         fixed = self._flat.specs()
@@ -249,12 +267,6 @@ def _with_varying_batch(spec: Spec) -> Spec:
     return Spec(spec.dtype, shape, tuple(axis == 0 for axis in range(len(shape))))
 
 
-def _conformed(given: Any, example: torch.Tensor | None) -> sw.Tensor:
-    """An argument as a tensor, in the precision of the example's if it is of the same kind."""
+def _conformed(given: Any, example: torch.Tensor | None, may_be_keys: bool) -> sw.Tensor:
     x = sw.asarray(to_array(given) if torch.is_tensor(given) else given)
-    if example is None:
-        return x
-    wanted = np.dtype(dtype_name(example.dtype))
-    if not np.can_cast(x.dtype, wanted, "same_kind"):
-        raise graph_error("PyTorch module", f"it was given {x!r} where the example has {wanted}")
-    return x.astype(wanted)
+    return x if example is None else conformed(x, np.dtype(dtype_name(example.dtype)), may_be_keys)

@@ -87,8 +87,8 @@ def to_array(tensor: torch.Tensor) -> np.ndarray:
 @contextlib.contextmanager
 def on_the_processor(
     module: torch.nn.Module, make: Callable[[torch.Tensor], torch.Tensor] | None = None
-) -> Iterator[None]:
-    """Puts stand-ins in place of weights on other devices, since the exporter cannot mix devices.
+) -> Iterator[dict[int, torch.Tensor]]:
+    """Puts stand-ins in place of weights on other devices, and gives them by those weights' ids.
 
     Unless there is a function to `make` them, a large stand-in takes no memory: all of its elements are one.
     """
@@ -101,7 +101,7 @@ def on_the_processor(
                     replaced.append((holder, name, tensor))
                     holder[name] = stand_ins.setdefault(id(tensor), (make or _stand_in)(tensor))
     try:
-        yield
+        yield stand_ins
     finally:
         for holder, name, tensor in replaced:
             holder[name] = tensor

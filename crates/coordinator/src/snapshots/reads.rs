@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_graph::{Sharding, Variable};
-use stepwise_ledger::catalog::Entry;
 use stepwise_ledger::saving::Cut;
 use stepwise_protocol::client::{Error, Reply, SessionId, SnapshotId, VariableInfo};
 use stepwise_protocol::control::{Chore, ChoreOutput};
@@ -151,7 +150,7 @@ impl Snapshots {
         let find = |(name, rows): (String, _)| Some((metadata.variable(&name)?.0, rows));
         let listed = wanted.map(|wanted| wanted.into_iter().filter_map(find).collect::<Arc<[_]>>());
         let variables = match &listed {
-            Some(listed) => listed.iter().map(|(id, _)| describe(cx, &metadata.catalog[id])).collect(),
+            Some(listed) => listed.iter().map(|(id, _)| describe(cx, self.id, *id)).collect(),
             None => describe_variables(cx, self.id),
         };
         let snapshot = Snapshot {
@@ -418,10 +417,12 @@ fn answer(rows: &Rows, variable: &Variable, shard_chores: Vec<ShardChore>) -> Re
 
 /// The variables as clients are shown them.
 pub fn describe_variables(cx: &Context, workspace: WorkspaceId) -> Vec<VariableInfo> {
-    cx.metadata(workspace).catalog.values().map(|entry| describe(cx, entry)).collect()
+    cx.metadata(workspace).catalog.keys().map(|&id| describe(cx, workspace, id)).collect()
 }
 
-fn describe(cx: &Context, entry: &Entry) -> VariableInfo {
+fn describe(cx: &Context, workspace: WorkspaceId, id: VariableId) -> VariableInfo {
+    let metadata = cx.metadata(workspace);
+    let entry = &metadata.catalog[&id];
     let Variable { name, dtype, shape, shards, .. } = &entry.declaration.variable;
     let names = |tasks: &Vec<_>| tasks.iter().map(|&task| cx.task_name(task).to_owned()).collect();
     let (homes, standbys) = (names(&entry.homes), entry.standbys.iter().map(names).collect());
@@ -435,5 +436,7 @@ fn describe(cx: &Context, entry: &Entry) -> VariableInfo {
         homes,
         standbys,
         provenance: entry.declaration.provenance.clone(),
+        replaces_saved: !metadata.is_saved(id)
+            && metadata.base().is_some_and(|it| it.variable(name).is_some()),
     }
 }

@@ -152,6 +152,9 @@ pub struct VariableInfo {
     /// Where its first value came from.
     #[serde(default)]
     pub provenance: Provenance,
+    /// Whether the checkpoint last saved or restored has an earlier variable of its name.
+    #[serde(default)]
+    pub replaces_saved: bool,
 }
 
 /// Fills in the steps and the keys of any losses in the leader's answer.

@@ -102,6 +102,7 @@ impl PyInterpreter {
         let describe = |variable: &stepwise_graph::Variable| VariableInfo {
             standbys: Vec::new(),
             provenance: Default::default(),
+            replaces_saved: false,
             name: variable.name.clone(),
             dtype: variable.dtype,
             shape: variable.shape.clone(),

@@ -6,6 +6,8 @@ import contextvars
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
+
 import stepwise as sw
 from stepwise._graph import conditions, replicas
 from stepwise._graph.graph import Implied
@@ -168,6 +170,18 @@ class Calls(Implied):
     def _counter(self) -> sw.Variable:
         with self._graph.place():
             return self._graph.variable(self._counter_name, (), "int64", trainable=False)._used_as("State")
+
+
+def conformed(x: sw.Tensor, wanted: np.dtype, may_be_keys: bool) -> sw.Tensor:
+    """An argument in the precision of the example's. An integer is never cut short."""
+    if not np.can_cast(x.dtype, wanted, "same_kind"):
+        raise graph_error("PyTorch module", f"it was given {x!r} where the example has {wanted}")
+    if wanted.kind != "i" or np.can_cast(x.dtype, wanted):
+        return x.astype(wanted)
+    if may_be_keys:
+        return x
+    message = f"an argument of the module does not fit {wanted}, as the example's does: make that {x.dtype}"
+    return checked((narrow := x.astype(wanted)) == x, message, narrow)
 
 
 def _after(checks: Sequence[sw.Tensor], x: sw.Tensor) -> sw.Tensor:

@@ -8,9 +8,11 @@ from __future__ import annotations
 
 import contextlib
 import contextvars
+import functools
 import math
+import os
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -23,14 +25,16 @@ from stepwise.torch._capture.convert import described
 from stepwise.torch._program import Program, Ref
 from stepwise.torch._translate.rules import Context
 from stepwise.torch._translate.rules.random import STEADY_DRAW
+from stepwise.torch._translate.rules.table import lookups
 from stepwise.torch._translate.translator import translate
 from stepwise.torch._verify.sandbox import Undoing, Withholding, sandbox
-from stepwise.torch._weights import Weight, to_array
+from stepwise.torch._verify.stand_ins import FOLDED_ROWS, Folding, tables_to_fold, value_of
+from stepwise.torch._weights import Weight, on_the_processor, to_array
 
 aten = torch.ops.aten
 
-# A comparison takes several times the memory of the weights, so a module with more elements is not compared.
-_MOST_ELEMENTS = 1 << 27
+# A comparison takes about this many times the memory of the weights that it does not fold.
+_COPIES = 12
 # How far a result may be from PyTorch's, as a share of its largest element.
 _TOLERANCE = 1e-3
 # A nudge of this relative size stands for rounding, and a result may differ by many times its effect.
@@ -54,15 +58,8 @@ class _Raised(Exception):
     """One side fails on the values that it is given. The message is a refusal."""
 
 
-class _DrawsIntegers(Exception):
-    """The program draws what PyTorch cannot be made to repeat."""
-
-
-def can_compare(weights: Mapping[str, Weight], inputs: Sequence[Any]) -> bool:
-    """Whether the weights and the example have values in this process, and not too many."""
-    tensors = [*(it.tensor for it in weights.values()), *inputs]
-    has_values = all(torch.is_tensor(x) and x.device.type == "cpu" for x in tensors)
-    return has_values and sum(x.numel() for x in tensors) <= _MOST_ELEMENTS
+class _Unrunnable(_Raised):
+    """That side is PyTorch."""
 
 
 def differences(
@@ -70,19 +67,28 @@ def differences(
     weights: Mapping[str, Weight],
     program: Program,
     arguments: Mapping[str, Any],
-    inputs: Sequence[np.ndarray],
+    inputs: Iterable[Sequence[np.ndarray]],
 ) -> list[str]:
-    """How the program differs from the module on these inputs. The module is left as it was."""
-    comparison = _Comparison(module, weights, program, arguments)
-    # The scratch graphs are no part of any `sw.when` or `sw.replicate` that the call is in.
-    if not contextvars.Context().run(comparison.has_steady_draws, inputs):
-        return []
-    try:
-        with warnings.catch_warnings(), np.errstate(all="ignore"):
-            warnings.simplefilter("ignore")
-            found = contextvars.Context().run(comparison.run, inputs)
-    except _Raised as refusal:
-        return [str(refusal)]
+    """How the program differs from the module, on the first inputs that it takes. It is left as it was."""
+    comparison, failures = _Comparison(module, weights, program, arguments), []
+    if (needed := comparison.bytes()) > os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"):
+        return [
+            f"comparing it with PyTorch takes about {needed / 1e9:.0f} GB, for the weights that are not only "
+            "looked up by row: load it on a machine that has as much"
+        ]
+    for arrays in inputs:
+        try:
+            with warnings.catch_warnings(), np.errstate(all="ignore"):
+                warnings.simplefilter("ignore")
+                # The scratch graphs are no part of any `sw.when` or `sw.replicate` that the call is in.
+                found = contextvars.Context().run(comparison.run, arrays)
+            break
+        except _Unrunnable as failure:
+            failures.append(str(failure))
+        except _Raised as refusal:
+            return [str(refusal)]
+    else:
+        return failures[:1]
     advice = (
         "so its forward pass does something that tracing does not see. Look for state outside its buffers, "
         "for a tensor that is changed behind autograd's back, or for ties in the example"
@@ -114,6 +120,8 @@ class _Comparison:
         self._tensors = {name: it.tensor for name, it in weights.items() if name in used}
         self._trained = [name for name, it in self._tensors.items() if it.requires_grad]
         self._buffers = [name for name, it in self._tensors.items() if not isinstance(it, torch.nn.Parameter)]
+        self._folded = tables_to_fold(program, self._tensors)
+        self._buffers = [name for name in self._buffers if name not in self._folded]
         self._random = np.random.default_rng(0)
         types = program.inputs | {node.name: node.result for node in program.nodes}
         self._tensor_outputs = [
@@ -121,17 +129,9 @@ class _Comparison:
         ]
         """The positions of the outputs that are not lengths, which PyTorch gives as plain numbers."""
 
-    def has_steady_draws(self, inputs: Sequence[np.ndarray]) -> bool:
-        """Whether both sides can hold the program's random numbers fixed. The module has no say in this."""
-        if not any(node.draws for node in self._program.nodes):
-            return True
-        g, weights, tensors = _scratch(self._point(inputs))
-        try:
-            with setting(ambient, g._nodes):
-                translate(self._program, tensors, weights, Context(0, _no_draws, is_steady=True))
-        except _DrawsIntegers:
-            return False
-        return True
+    def bytes(self) -> int:
+        """About how much memory it takes."""
+        return _COPIES * sum(x.nbytes for name, x in self._tensors.items() if name not in self._folded)
 
     def run(self, inputs: Sequence[np.ndarray]) -> list[str]:
         point = self._point(inputs)
@@ -144,7 +144,8 @@ class _Comparison:
             return found
 
     def _point(self, inputs: Sequence[np.ndarray]) -> _Point:
-        return _Point({name: to_array(x) for name, x in self._tensors.items()}, list(inputs))
+        values = {name: value_of(x, name in self._folded, self._random) for name, x in self._tensors.items()}
+        return _Point(values, list(inputs))
 
     def _differences_at(self, point: _Point) -> list[str]:
         def nudged(size: float) -> Results:
@@ -174,15 +175,23 @@ class _Comparison:
     def _in_pytorch(self, point: _Point) -> tuple[Results, list[tuple[int, ...] | None]]:
         """The results, and the shape of each output that is a tensor of floats."""
         results: Results = {}
-        with sandbox(self._module):
-            for name, tensor in self._tensors.items():
-                tensor.data = torch.from_numpy(point.weights[name].copy())
-            with _Steady().undoing(), Withholding():
-                shapes = self._pass_in_pytorch(point, results, 0)
-                self._pass_in_pytorch(point, results, 1)
+        values = {name: torch.from_numpy(x.copy()) for name, x in point.weights.items()}
+        with sandbox(self._module), on_the_processor(self._module) as stand_ins:
+            folding, leaves = Folding(stand_ins), {}
+            for name, own in self._tensors.items():
+                leaves[name] = tensor = stand_ins.get(id(own), own)
+                if name in self._folded:
+                    leaves[name] = folding.fold(tensor, values[name])
+                else:
+                    tensor.data = values[name]
+            with _Steady().undoing(), Withholding(), folding:
+                shapes = self._pass_in_pytorch(point, leaves, results, 0)
+                self._pass_in_pytorch(point, leaves, results, 1)
         return results, shapes
 
-    def _pass_in_pytorch(self, point: _Point, results: Results, turn: int) -> list[tuple[int, ...] | None]:
+    def _pass_in_pytorch(
+        self, point: _Point, leaves: Mapping[str, torch.Tensor], results: Results, turn: int
+    ) -> list[tuple[int, ...] | None]:
         module, inputs = self._module, [torch.from_numpy(x.copy()) for x in point.inputs]
         outputs: list[Any] = []
         with _refusing("PyTorch itself fails on the example", "pass a real batch as the example"):
@@ -199,7 +208,7 @@ class _Comparison:
                 ):
                     torch.autograd.backward(terms)
             for name in self._trained if any(x.is_floating_point() for x in outputs) else ():
-                tensor = self._tensors[name]
+                tensor = leaves[name]
                 gradient = torch.zeros_like(tensor) if tensor.grad is None else tensor.grad.to_dense()
                 results[_gradient(name)] = to_array(gradient)
         return [tuple(x.shape) if x.is_floating_point() else None for x in outputs]
@@ -207,22 +216,30 @@ class _Comparison:
     def _in_stepwise(self, point: _Point, shapes: Sequence[tuple[int, ...] | None]) -> Results:
         g, weights, inputs = _scratch(point)
         feeds = dict(zip([*weights.values(), *inputs], [*point.weights.values(), *point.inputs], strict=True))
+        short = {name: weights[name] for name in self._folded}
+        for name, x in short.items():
+            weights[name] = g.input(f"all of {name}", tuple(self._tensors[name].shape), x.dtype)
+        lookups.set({weights[it]: functools.partial(_folded_rows, short[it], weights[it]) for it in short})
         try:
             with setting(ambient, g._nodes), sw.serial("a comparison with PyTorch") as session:
-                fetches = self._fetches(weights, inputs, shapes)
+                fetches = self._fetches(weights, short, inputs, shapes)
                 return session.compile(fetches).run(feeds).value if fetches else {}
         except sw.Error as error:
             raise _Raised(f"a step fails on the example, although PyTorch does not: {error}") from error
 
     def _fetches(
-        self, weights: dict[str, sw.Tensor], inputs: list[sw.Tensor], shapes: Sequence[tuple[int, ...] | None]
+        self,
+        weights: dict[str, sw.Tensor],
+        short: dict[str, sw.Tensor],
+        inputs: list[sw.Tensor],
+        shapes: Sequence[tuple[int, ...] | None],
     ) -> dict[str, sw.Tensor]:
         fetches: dict[str, sw.Tensor] = {}
         for turn in range(2):
-            translated = translate(self._program, inputs, weights, Context(0, _no_draws, is_steady=True))
+            translated = translate(self._program, inputs, weights, Context(0, list, is_steady=True))
             outputs = [translated.outputs[at] for at in self._tensor_outputs]
             if not turn:
-                fetches |= self._gradients(outputs, shapes, weights)
+                fetches |= self._gradients(outputs, shapes, weights | short)
             weights = weights | translated.buffers
             fetches |= {_output(at, turn): x for at, x in enumerate(outputs)}
             fetches |= {_buffer(name, turn): weights[name] for name in self._buffers}
@@ -253,11 +270,11 @@ def _refusing(what: str, advice: str) -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        raise _Raised(f"{what}{described(error)}. To have it compared, {advice}") from error
+        raise _Unrunnable(f"{what}{described(error)}. To have it compared, {advice}") from error
 
 
-def _no_draws() -> list[Any]:
-    raise _DrawsIntegers
+def _folded_rows(short: sw.Tensor, whole: sw.Tensor, ids: sw.Tensor) -> sw.Tensor:
+    return short[ids.astype("int64") % len(whole) % FOLDED_ROWS]
 
 
 def _output(position: int, turn: int) -> str:
@@ -314,6 +331,14 @@ class _Steady(Undoing):
             return result.fill_(first + STEADY_DRAW * (second - first if kind is aten.uniform_ else second))
         if kind is aten.exponential_:
             return result.fill_(-math.log1p(-STEADY_DRAW) / (args[1] if len(args) > 1 else 1))
+        if kind in (aten.randint, aten.randint_like):
+            low, high = [0, *(it for it in args if isinstance(it, int))][-2:]
+            return result.fill_(low + (high - low) // 2)
+        if kind is aten.randperm:
+            return result.sort(descending=True).values
+        if kind is aten.multinomial:
+            has_replacement = len(args) > 2 and args[2]
+            return result.copy_(_stable_topk(args[0], 1 if has_replacement else args[1])[1])
         if kind is aten.normal:
             mean, deviation = args[0], args[1] if len(args) > 1 else 1
             return result.zero_().add_(mean + STEADY_DRAW * deviation)

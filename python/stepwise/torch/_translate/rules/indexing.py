@@ -13,6 +13,7 @@ from stepwise.torch._translate.rules.table import (
     axis_of,
     checked,
     is_number,
+    lookups,
     not_negative,
     rows_of,
     rule,
@@ -40,6 +41,8 @@ def _overwrite(x: Tensor, ids: Tensor, values: Tensor, axis: int = 0) -> Tensor:
 @rule("index.Tensor", "_unsafe_index.Tensor")
 def index(x: Tensor, indices: list[Tensor | None]) -> Tensor:
     first = indices[0]
+    if x in lookups.get() and len(indices) == 1 and first is not None and first.dtype.kind == "i":
+        return rows_of(x, first)
     if isinstance(x, sw.Variable) and first is not None and first.dtype.kind == "i":
         # A lookup in a variable does not count negative ids from the end.
         indices = [sw.where(first < 0, first + len(x), first), *indices[1:]]

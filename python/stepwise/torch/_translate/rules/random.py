@@ -89,6 +89,8 @@ def bernoulli_of(probability: Tensor, *, call: Call) -> Tensor:
 
 @rule("randint.low")
 def randint(low: Length, high: Length, shape: list[Length], *, call: Call) -> Tensor:
+    if call.context.is_steady:
+        return sw.zeros(shape, "int64") + (low + (high - low) // 2)
     if isinstance(low, int) and isinstance(high, int):
         return sw.random.integers(shape, low, high, **call.random())
     return sw.random.integers(shape, 0, 2**62, **call.random()) % (high - low) + low
@@ -111,6 +113,8 @@ def randint_like_from_zero(x: Tensor, high: Length, *, call: Call) -> Tensor:
 
 @rule("randperm")
 def randperm(length: Length, *, call: Call) -> Tensor:
+    if call.context.is_steady:
+        return sw.flip(sw.arange(length))
     return sw.random.permutation(length, **call.random())
 
 
@@ -119,7 +123,10 @@ def multinomial(weights: Tensor, count: int, replacement: bool, *, call: Call) -
     # The winners of a race with exponential times are a sample in proportion to the weights.
     shape = sw.shape(weights)
     shape = (*shape[:-1], count, shape[-1]) if replacement else shape
-    times = -sw.log1p(-sw.random.uniform(shape, dtype="float64", **call.random()).clip(2.0**-54))
+    if call.context.is_steady:
+        times = sw.ones(shape, "float64")
+    else:
+        times = -sw.log1p(-sw.random.uniform(shape, dtype="float64", **call.random()).clip(2.0**-54))
     if replacement:
         return sw.argmax(weights[..., None, :] / times, -1)
     return sw.top_k(weights / times, fixed(count, "the number of samples"))[1]

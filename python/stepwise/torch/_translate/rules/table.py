@@ -6,6 +6,8 @@ import functools
 import inspect
 import operator
 from collections.abc import Callable, Mapping, Sequence
+from contextvars import ContextVar
+from types import MappingProxyType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,6 +18,10 @@ from stepwise._graph import conditions
 Tensor = sw.Tensor
 Length = Any
 """An int, or an int64 scalar tensor for a length that varies."""
+lookups: ContextVar[Mapping[Tensor, Callable[[Tensor], Tensor]]] = ContextVar(
+    "lookups", default=MappingProxyType({})
+)
+"""For the weights whose ids are not row numbers, what gives the rows for some ids."""
 
 
 class Unsupported(Exception):
@@ -28,7 +34,7 @@ class Context:
     def __init__(self, seed: int, random_keys: Callable[[], Sequence[Any]], is_steady: bool = False) -> None:
         self.seed, self.random_keys = seed, random_keys
         self.is_steady = is_steady
-        """Whether common random operations give fixed values and the rest draw alike, for a comparison."""
+        """Whether random operations give fixed values, for a comparison."""
         self.old_padding: Mapping[str, float] = {}
         """For some tables by name, how the random padding row would begin if release 0.2 had made them."""
         self.transposes: dict[Tensor, Tensor] = {}
@@ -68,8 +74,10 @@ class Call(NamedTuple):
 
     def random(self, draw: int = 0) -> dict[str, Any]:
         """The `seed` and `counter` of a random operation, which differ by node, by call and by step."""
-        position = 0 if self.context.is_steady else self.position
-        return {"seed": self.context.seed, "counter": [*self.context.random_keys(), position << 16 | draw]}
+        return {
+            "seed": self.context.seed,
+            "counter": [*self.context.random_keys(), self.position << 16 | draw],
+        }
 
 
 RULES: dict[str, Callable[[Call, list[Any]], Any]] = {}
@@ -109,6 +117,8 @@ def not_negative(ids: Tensor) -> Tensor:
 
 def rows_of(table: Tensor, ids: Tensor) -> Tensor:
     """Some rows, by ids that may not be negative. A lookup in a variable sees to that by itself."""
+    if table in lookups.get():
+        return lookups.get()[table](ids)
     return sw.gather(table, ids if isinstance(table, sw.Variable) else not_negative(ids))
 
 

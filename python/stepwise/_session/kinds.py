@@ -1,0 +1,122 @@
+"""Holds a step's tables to the kinds that they have in the workspace, or in the source that they start from.
+
+These checks come before the compile, so that a step which is refused makes no variable.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import contextvars
+import functools
+import json
+from typing import TYPE_CHECKING, Any
+
+from stepwise._graph import hashed_tables
+from stepwise._graph.graph import Graph
+from stepwise._graph.origin import graph_error
+from stepwise._graph.tables import KEYS, is_by_key
+from stepwise.errors import CheckpointError, Denied, GraphError, InvalidRequest
+from stepwise.init import from_checkpoint, from_file
+
+if TYPE_CHECKING:
+    from stepwise._graph.variable import Variable
+    from stepwise._session.base import Session
+    from stepwise._session.built import BuiltStep
+    from stepwise._session.records import SavedVariable, VariableInfo
+
+_LOST_KEYS = "a table by key, whose rows mean nothing without their keys. Use sw.nn.KeyedEmbedding or keyed="
+
+
+def refuse_other_kinds(session: Session, built: BuiltStep) -> None:
+    """Refuses a step that would give a table's rows to other ids than they were trained for."""
+    if (graph := built.graph) is None:
+        return
+    operations = {name for name, _ in built.native.operations()}
+    names = [it for it in built.declared if it in graph._upkeeps or f"gather from '{it}'" in operations]
+    if not (tables := [it for it in map(graph.variables.__getitem__, names) if it._role in (None, "Weight")]):
+        return
+    held = {it.name: it for it in session.variables()}
+    sources = {name: json.loads(source) for name, _, source in built.native.imports()}
+
+    @functools.cache
+    def contents(*address: Any) -> dict[str, SavedVariable]:
+        # The compile itself says what is wrong with a source.
+        with contextlib.suppress(CheckpointError, Denied, InvalidRequest):
+            return {it.name: it for it in session._contents(*address)[1]}
+        return {}
+
+    for table in tables:
+        session._notes.found.setdefault(table.name, table.name in held)
+        source = {} if table.name in held else sources.get(table.name, {})
+        problem = _in_workspace(table, held, bool(source))
+        if not problem and (saved := source.get("Checkpoint")):
+            variables = contents(saved["workspace"], saved["checkpoint"], saved["owner"])
+            problem = _in_checkpoint(session, table, saved, variables)
+        if not problem and "File" in source and _is_plain(table) and _has_keys(session, **source["File"]):
+            problem = f"it starts from {_LOST_KEYS}"
+        if problem:
+            raise graph_error(f"variable {table.name!r}", problem)
+
+
+def drop_left_indexes(session: Session, returned: list[str]) -> None:
+    """Follows a restore that has brought these variables back. A plain table must not keep an empty index."""
+    held = {it.name: it for it in session.variables()} if returned else {}
+    if indexes := {it + KEYS for it in returned if is_by_key(it, held) and not held[it + KEYS].provenance}:
+        for name in sorted(indexes - {it.name for it in session.saved_variables()}):
+            session._drop(name)
+
+
+def _is_plain(table: Variable) -> bool:
+    return table.ndim == 2 and not is_by_key(table.name, table.graph.variables)
+
+
+def _in_workspace(table: Variable, held: dict[str, VariableInfo], is_warm: bool) -> str | None:
+    index = table.name + KEYS
+    has_index = index in held and is_by_key(table.name, {table.name: table, index: held[index]})
+    if table.name in table.graph._upkeeps and table.name in held and index not in held:
+        return "the workspace has it as a plain table, whose rows have no keys. Drop it, with its state"
+    if has_index and _is_plain(table):
+        return f"the workspace has it as {_LOST_KEYS}. If it is one no more, call session.drop({index!r})"
+    if has_index and is_warm:
+        return f"its rows would come from its source, but not its keys: call session.drop({index!r})"
+    return None
+
+
+def _in_checkpoint(
+    session: Session, table: Variable, saved: dict[str, Any], variables: dict[str, SavedVariable]
+) -> str | None:
+    name, record = saved["variable"], variables.get(saved["variable"] + hashed_tables.RECORD)
+    if _is_plain(table) and is_by_key(name, variables):
+        return f"it starts from {_LOST_KEYS}"
+    if record is None or name not in variables or variables[name].shape[:1] == table.shape[:1]:
+        return None
+    # A graph that shows the hash has chosen a fit for it, and is then compared with the record.
+    if hashed_tables.hashes_of(table)[0]:
+        return None
+    fit = table.graph._warm_starts.fit_of(table.name)
+    if fit == "Corner":
+        return "ids are hashed to its source's rows, so it can gain rows only by 'repeat' or sw.init.columns"
+    if isinstance(fit, dict) and "Repeat" in fit:
+        first = from_checkpoint(saved["workspace"], record.name, saved["checkpoint"], owner=saved["owner"])
+        copy = _scratch(session, record.shape, first)
+        hashes = hashed_tables.hashes_in(session.read(copy), variables[name].shape[0])
+        session._drop(copy.name)
+        if any(it.reserve != fit["Repeat"]["reserved"] for it in hashes):
+            return (
+                "its source has reserved rows, which must not be repeated: look it up before it is first used"
+            )
+    return None
+
+
+def _has_keys(session: Session, path: str, tensor: str) -> bool:
+    """Only the shards' machines need see the file. So it asks them for the index, in a shape none has."""
+    try:
+        session.compile(_scratch(session, (0, 0, 0), from_file(path, tensor + KEYS)))
+    except (GraphError, Denied) as error:
+        return "does not fit" in str(error)
+    return False
+
+
+def _scratch(session: Session, shape: tuple[int, ...], first: Any) -> Variable:
+    made = contextvars.Context().run(Graph().variable, session._key(None, "source"), shape, "int64", first)
+    return made._used_as("State")

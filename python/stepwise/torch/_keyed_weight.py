@@ -1,0 +1,79 @@
+"""A served table by key. It turns keys into rows in the very operations in which training does."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+import torch
+
+from stepwise.keyed import key_slots
+
+aten = torch.ops.aten
+
+_BAGS = (aten._embedding_bag.default, aten._embedding_bag_forward_only.default)
+_COPIES = (aten.detach, aten.alias, aten.clone, aten._to_copy)
+_VIEWS = (aten.view, aten.expand, aten.slice)
+
+
+class KeyedWeight(torch.Tensor):
+    """It has the shape that the module gave its weight, whatever its capacity, and can only be looked up."""
+
+    rows: torch.Tensor
+    """The table, and then a row of zeroes for absent keys and one for a bag's padding."""
+    keys: np.ndarray
+
+    __torch_function__ = torch._C._disabled_torch_function_impl
+
+    @staticmethod
+    def __new__(cls: type, rows: torch.Tensor, keys: np.ndarray, shape: torch.Size) -> KeyedWeight:
+        self = torch.Tensor._make_wrapper_subclass(cls, shape, dtype=rows.dtype, device=rows.device)
+        self.rows, self.keys = rows, keys
+        return self
+
+    def __repr__(self, **_: Any) -> str:
+        return f"KeyedWeight(capacity={self.keys.size}, width={self.shape[1]})"
+
+    def __tensor_flatten__(self) -> tuple[list[str], np.ndarray]:
+        return ["rows"], self.keys
+
+    @staticmethod
+    def __tensor_unflatten__(inner: dict[str, Any], keys: np.ndarray, shape: Any, _: Any) -> KeyedWeight:
+        return KeyedWeight(inner["rows"], keys, shape)
+
+    def share_memory_(self) -> KeyedWeight:
+        self.rows.share_memory_()
+        return self
+
+    @classmethod
+    def __torch_dispatch__(cls, op: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        (table, *rest), kwargs = args, kwargs or {}
+        if isinstance(table, cls):
+            if op is aten.embedding.default:
+                return op(table.rows, table._slots(rest[0]))
+            if op is aten.index_select.default and rest[0] % 2 == 0:
+                return op(table.rows, 0, table._slots(rest[1]))
+            if op is aten.index.Tensor and len(rest[0]) == 1 and rest[0][0].dtype != torch.bool:
+                return table.rows[table._slots(rest[0][0])]
+            if op in _BAGS:
+                return table._pooled(op, rest[0], rest[1:7], *rest[7:])
+            if op.overloadpacket in _COPIES:
+                return cls(op(table.rows, *rest, **kwargs), table.keys, table.shape)
+            if op.overloadpacket in _VIEWS:
+                shaped = op(torch.empty(table.shape, device="meta"), *rest, **kwargs)
+                if shaped.shape == table.shape:
+                    return cls(table.rows, table.keys, table.shape)
+        # Under inference_mode, operations come here before they are decomposed.
+        if (result := op.decompose(*args, **kwargs)) is NotImplemented:
+            raise TypeError(f"a table by key can only be looked up, and {op} uses all of it")
+        return result
+
+    def _slots(self, keys: torch.Tensor) -> torch.Tensor:
+        slots = key_slots(self.keys, keys.cpu().numpy())
+        return torch.as_tensor(np.where(slots < 0, self.keys.size, slots), device=keys.device)
+
+    def _pooled(self, op: Any, keys: torch.Tensor, options: list[Any], padding: int = -1) -> Any:
+        if padding < 0:
+            return op(self.rows, self._slots(keys), *options)
+        last = len(self.rows) - 1
+        return op(self.rows, self._slots(keys).masked_fill(keys == padding, last), *options, last)
