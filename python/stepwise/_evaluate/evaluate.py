@@ -9,7 +9,7 @@ import os
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
@@ -17,6 +17,7 @@ import numpy as np
 from tqdm.auto import tqdm
 
 from stepwise._evaluate.measures import Fetched, Measure, Value
+from stepwise._fit.batches import length_of
 from stepwise._fit.curves import Curves
 from stepwise._graph.origin import graph_error
 from stepwise._session import evaluations
@@ -193,7 +194,7 @@ class _Scoring:
         parts: dict[Any, list[np.ndarray]] = {name: [] for name in self._fetch}
         feeds, last = self._feeds(), None
         disable = None if self._progress is None else not self._progress
-        total = len(feeds) if isinstance(feeds, Sized) else None
+        total = length_of(feeds)
         total = self._batches.steps_per_epoch if isinstance(self._batches, Dataset) else total
         with contextlib.closing(self._results(step, iter(feeds))) as results:
             for result in tqdm(results, "Evaluating", total, leave=False, unit="step", disable=disable):

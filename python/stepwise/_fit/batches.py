@@ -5,7 +5,7 @@ from __future__ import annotations
 import itertools
 import numbers
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping, Sized
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from stepwise._session import running
@@ -76,6 +76,14 @@ class Epochs(Batches):
         return nth_missing(indices, 0)
 
 
+def length_of(batches: Any) -> int | None:
+    """None if it is unknown. PyTorch's `DataLoader` has a `__len__` even then, which raises."""
+    try:
+        return len(batches)
+    except TypeError:
+        return None
+
+
 class Buffered(Batches):
     """An iterator's batches, kept as copies since it may refill the same arrays."""
 
@@ -84,7 +92,7 @@ class Buffered(Batches):
         self._kept: deque[Work] = deque()
         # Feeds wait here until they are prepared, which can fail for a while if it takes a new plan.
         self._drawn: list[Any] = []
-        self.length = len(batches) if isinstance(batches, Sized) else None
+        self.length = length_of(batches)
 
     def get(self, index: int) -> Work | None:
         while self.first + len(self._kept) <= index:
@@ -135,7 +143,7 @@ def by_index(step: CompiledStep, batches: Any) -> Batches:
         return Batches(step, lambda _: {}, len(batches))
     if isinstance(batches, Mapping):
         raise TypeError("batches must hold one dict of feeds for each step, not be one itself")
-    if isinstance(batches, Sized) and hasattr(batches, "__getitem__"):
+    if length_of(batches) is not None and hasattr(batches, "__getitem__"):
         return Batches(step, lambda index: batches[index] or {}, len(batches))
     if callable(batches):
         return Batches(step, batches, None)
