@@ -3,7 +3,6 @@
 import contextlib
 import threading
 
-from known_issues import expect_fixed, known_issue
 from waiting import eventually
 
 import stepwise as sw
@@ -11,7 +10,6 @@ from harness.seaweed import Seaweed
 from harness.slow_relay import SlowRelay
 
 
-@known_issue("save_returns_a_checkpoint_that_has_been_retired")
 def test_a_save_returns_a_checkpoint_that_is_still_kept(tmp_path):
     with contextlib.ExitStack() as stack:
         server = Seaweed(tmp_path / "s3")
@@ -45,4 +43,4 @@ def test_a_save_returns_a_checkpoint_that_is_still_kept(tmp_path):
         takes_manifests.set()
         first, *_ = [save.result() for save in saves]
         kept = [it.id for it in session.checkpoints()]
-        expect_fixed(first.id in kept, f"it returned {first.id}, and only {kept} are kept")
+        assert first.id in kept

@@ -29,6 +29,7 @@ use super::manifest::{Archive, Serial, Token};
 use super::metadata::Metadata;
 use super::packed::Packed;
 use super::saving::SavingEdit;
+use super::sessions::Place;
 use super::shard_versions::ShardSubset;
 use super::uploads::Upload;
 use super::witnesses::{Activity, Witness};
@@ -317,6 +318,8 @@ pub enum SessionEdit {
         /// The call that submitted it.
         call: CallId,
     },
+    /// The call is a save with this place in the order, and this is its checkpoint once it has one.
+    Save(CallId, Place, Option<Serial>),
 }
 
 /// Every variable goes back to a checkpoint, or to its initializer.

@@ -55,6 +55,14 @@ impl SavedState {
         })
     }
 
+    /// Whether the two have the same variables, declared alike.
+    pub fn declares_the_same(&self, other: &Self) -> bool {
+        let mut pairs = self.variables.values().zip(other.variables.values());
+        self.variables.keys().eq(other.variables.keys())
+            && pairs
+                .all(|(a, b)| Arc::ptr_eq(&a.declaration, &b.declaration) || a.declaration == b.declaration)
+    }
+
     /// The whole checkpoint, given that this has only the layers that its own save wrote.
     pub fn stacked_on(&self, parent: Option<&Arc<Self>>) -> Self {
         let mut state = self.clone();

@@ -5,12 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stepwise_protocol::client::DamagedPart;
+use stepwise_protocol::client::{CallId, DamagedPart, SessionId};
+use stepwise_protocol::keeps::Keep;
 use stepwise_protocol::{ShardId, StepNumber, Ticket, VariableId, Version};
 
 use super::catalog::SavedState;
 use super::manifest::Serial;
 use super::metadata::Metadata;
+use super::sessions::Place;
 use super::shard_versions::ShardVersions;
 
 /// The workspace between two commits.
@@ -53,10 +55,27 @@ impl Cut {
     }
 }
 
+/// What a client has asked of a save.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SaveCall {
+    /// The session that asked.
+    pub session: SessionId,
+    /// Its call.
+    pub call: CallId,
+    /// What the checkpoint is to be kept as.
+    pub keep: Option<Keep>,
+    /// Whether it is to rewrite every row.
+    pub is_full: bool,
+    /// Its place in the order.
+    pub place: Place,
+}
+
 /// What the log knows of a workspace's saves, beside their checkpoints, so that a new leader can carry them on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Saving {
     under_way: Option<(Serial, Arc<Cut>)>,
+    #[serde(default)]
+    owner: Option<SaveCall>,
     full_since: Option<Serial>,
     damaged: BTreeMap<String, DamagedPart>,
     /// For each kept checkpoint that needs a damaged part, the path of one.
@@ -108,12 +127,19 @@ pub enum SavingEdit {
     Intact(Vec<String>),
     /// The store has been found to lack something, or to be whole again.
     Repair(Repair),
+    /// The save under way is for this call, or is no longer for any.
+    Owner(Option<SaveCall>),
 }
 
 impl Saving {
     /// The serial number and the cut of the save that shards are writing.
     pub fn under_way(&self) -> Option<&(Serial, Arc<Cut>)> {
         self.under_way.as_ref()
+    }
+
+    /// The call that the save under way is for, if it is for any.
+    pub fn owner(&self) -> Option<&SaveCall> {
+        self.under_way.as_ref().and(self.owner.as_ref())
     }
 
     /// If a full save is unfinished, the serial number at which it began.
@@ -189,7 +215,10 @@ impl Saving {
 
     pub(super) fn edit(&mut self, edit: &SavingEdit, metadata: &Metadata) {
         match edit {
-            SavingEdit::Begun(serial, cut) => self.under_way = Some((*serial, cut.clone())),
+            SavingEdit::Begun(serial, cut) => {
+                (self.under_way, self.owner) = (Some((*serial, cut.clone())), None)
+            }
+            SavingEdit::Owner(owner) => self.owner.clone_from(owner),
             SavingEdit::Abandoned => self.under_way = None,
             SavingEdit::Full(since) => self.full_since = *since,
             SavingEdit::Repair(repair) => self.repair.clone_from(repair),
@@ -234,9 +263,17 @@ impl Saving {
         self.forget_unneeded_damage(metadata);
     }
 
-    /// Follows a change to the checkpoints that are kept.
+    /// Follows a change to the checkpoints that are kept. The next will need the first values that none of them has yet.
     pub(super) fn forget_unneeded_damage(&mut self, metadata: &Metadata) {
-        let needed = self.find_needed_damage(metadata);
+        let mut needed = self.find_needed_damage(metadata);
+        if !self.damaged.is_empty() {
+            needed.extend(
+                metadata
+                    .unsaved_parts()
+                    .map(|(_, part)| part.path.as_str())
+                    .filter(|&it| self.damaged.contains_key(it)),
+            );
+        }
         self.damaged.retain(|path, _| needed.contains(path.as_str()));
     }
 

@@ -1,5 +1,6 @@
 //! Gives checkpoints their names and takes them away, and lets the ends of old loops go when a save needs their room.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stepwise_ledger::catalog::SavedState;
@@ -7,9 +8,9 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::keeps::{KeepEdit, Named};
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::workspace::Metadata;
-use stepwise_protocol::client::{CallId, Checkpoint, Error, SessionId};
-use stepwise_protocol::keeps::{Keep, check_checkpoint_name};
-use stepwise_protocol::{StepNumber, VariableId, WorkspaceId};
+use stepwise_protocol::WorkspaceId;
+use stepwise_protocol::client::Error;
+use stepwise_protocol::keeps::check_checkpoint_name;
 
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
@@ -18,90 +19,6 @@ use crate::durability::WorkspaceDurability;
 const CHECKPOINT_NAMES: usize = 100;
 /// Named checkpoints may take a manifest's room divided by this, so that they cannot leave later saves without any.
 const NAMED_SHARE_DIVISOR: u64 = 2;
-
-/// What a save's checkpoint is to be kept as.
-#[derive(Clone, Debug)]
-pub struct Keeping {
-    keep: Keep,
-    /// The last step when the save took its place in the order.
-    asked_after: StepNumber,
-    /// The variables then. To create, drop or grow one takes no step.
-    variables: Vec<VariableId>,
-    by: (SessionId, CallId),
-}
-
-impl Keeping {
-    pub fn new(metadata: &Metadata, keep: Keep, by: (SessionId, CallId)) -> Self {
-        Self { keep, asked_after: metadata.head, variables: metadata.catalog.keys().copied().collect(), by }
-    }
-
-    /// Whether the save must be of the very step at which it was asked for.
-    pub(super) fn is_exact(&self) -> bool {
-        matches!(self.keep, Keep::Name(_))
-    }
-
-    /// The checkpoint that this call has named before it was sent again.
-    pub fn done(&self, metadata: &Metadata) -> Option<Checkpoint> {
-        let Keep::Name(name) = &self.keep else { return None };
-        let named = metadata.keeps.named(name).filter(|named| named.by == Some(self.by))?;
-        Some(metadata.summary_of(metadata.checkpoint(Some(named.checkpoint))?))
-    }
-
-    /// Checks that the name may be given. If a sound checkpoint of the same step and variables has it already, gives that.
-    pub fn admit(&self, cx: &Context, id: WorkspaceId) -> Result<Option<Checkpoint>, Error> {
-        let Keep::Name(name) = &self.keep else { return Ok(None) };
-        let state = cx.state(id);
-        check_name(&state.metadata, name)?;
-        match state.metadata.find_checkpoint(name) {
-            Some(other) if other.step != self.asked_after || !other.variables.keys().eq(&self.variables) => {
-                Err(taken(name, other))
-            }
-            same => Ok(same
-                .filter(|it| state.saving.damage_in(it).is_none())
-                .map(|it| state.metadata.summary_of(it))),
-        }
-    }
-
-    /// Checks that a save which has been written, and has only its own layers, may be kept.
-    ///
-    /// Rule: a named save is of exactly the step at which it was asked for.
-    pub(super) fn check(&self, cx: &Context, id: WorkspaceId, written: &SavedState) -> Result<(), Error> {
-        let Keep::Name(name) = &self.keep else { return Ok(()) };
-        if written.step != self.asked_after {
-            return Err(Self::slipped(name));
-        }
-        self.admit(cx, id)?;
-        check_room_for_name(cx, id, &Arc::new(written.stacked_on(cx.metadata(id).base())))
-    }
-
-    /// The error of a named save that can no longer be of the step at which it was asked for.
-    pub fn slipped(name: &str) -> Error {
-        Error::Checkpoint(format!(
-            "the save to be kept as '{name}' was held up or interrupted, and later steps have changed the workspace since. \
-             Nothing has that name: save again"
-        ))
-    }
-
-    /// Keeps the base checkpoint, which the save has just made or found to lack nothing.
-    pub(super) fn record(
-        &self,
-        cx: &mut Context,
-        id: WorkspaceId,
-        durability: &mut WorkspaceDurability,
-    ) -> Checkpoint {
-        let checkpoint = cx.metadata(id).base.expect("a save leaves a base");
-        let edit = match &self.keep {
-            Keep::Name(name) => match self.admit(cx, id) {
-                // Another save of the same step was ahead of this one.
-                Ok(Some(earlier)) => return earlier,
-                _ => KeepEdit::Name(name.clone(), Named { checkpoint, by: Some(self.by) }),
-            },
-            Keep::LoopEnd => KeepEdit::LoopEnd(checkpoint, cx.settings.loops_kept),
-        };
-        edit_keeps(cx, id, durability, edit);
-        summary(cx, id, checkpoint)
-    }
-}
 
 /// Gives a name to a checkpoint that exists. It takes that from another only if it may `replace` it.
 pub fn name_checkpoint(
@@ -205,9 +122,24 @@ pub(super) fn edit_keeps(
     durability: &mut WorkspaceDurability,
     edit: KeepEdit,
 ) {
-    cx.edit(id, Edit::Keep { edit, newest: cx.settings.checkpoints_kept });
+    cx.edit(id, Edit::Keep { edit, newest: newest_kept(cx, id, 0) });
     durability.note_change();
     durability.note_garbage();
+}
+
+/// How many of the newest checkpoints stay, once so many have been `added`.
+///
+/// Rule: no checkpoint is retired before its save has been answered.
+pub(super) fn newest_kept(cx: &Context, id: WorkspaceId, added: usize) -> usize {
+    cx.settings.checkpoints_kept.max(unanswered_checkpoints(cx, id) + added)
+}
+
+/// How many checkpoints count as the newest, from the oldest whose save still waits for a manifest.
+pub(super) fn unanswered_checkpoints(cx: &Context, id: WorkspaceId) -> usize {
+    let (metadata, unanswered) = (cx.metadata(id), BTreeSet::from_iter(cx.gate.unanswered_checkpoints(id)));
+    let counted =
+        metadata.checkpoints.iter().filter(|it| !it.is_interim && !metadata.keeps.is_named(it.serial));
+    counted.skip_while(|it| !unanswered.contains(it.id().as_str())).count()
 }
 
 /// The checkpoint with this id or name.
@@ -217,12 +149,7 @@ pub fn find<'a>(metadata: &'a Metadata, id_or_name: &str) -> Result<&'a Arc<Save
     metadata.find_checkpoint(id_or_name).ok_or_else(absent)
 }
 
-fn summary(cx: &Context, id: WorkspaceId, checkpoint: Serial) -> Checkpoint {
-    let metadata = cx.metadata(id);
-    metadata.summary_of(metadata.checkpoint(Some(checkpoint)).expect("it has just been kept"))
-}
-
-fn check_name(metadata: &Metadata, name: &str) -> Result<(), Error> {
+pub(super) fn check_name(metadata: &Metadata, name: &str) -> Result<(), Error> {
     check_checkpoint_name(name).map_err(Error::Invalid)?;
     if metadata.keeps.name_count() >= CHECKPOINT_NAMES && metadata.keeps.named(name).is_none() {
         let why = format!(
@@ -233,7 +160,11 @@ fn check_name(metadata: &Metadata, name: &str) -> Result<(), Error> {
     Ok(())
 }
 
-fn check_room_for_name(cx: &Context, id: WorkspaceId, state: &Arc<SavedState>) -> Result<(), Error> {
+pub(super) fn check_room_for_name(
+    cx: &Context,
+    id: WorkspaceId,
+    state: &Arc<SavedState>,
+) -> Result<(), Error> {
     let (bytes, most) =
         (cx.metadata(id).named_manifest_bytes(state), cx.settings.manifest_bytes / NAMED_SHARE_DIVISOR);
     if bytes > most {
@@ -244,7 +175,12 @@ fn check_room_for_name(cx: &Context, id: WorkspaceId, state: &Arc<SavedState>) -
     Ok(())
 }
 
-fn taken(name: &str, other: &SavedState) -> Error {
+/// The answer to a call that is sent again, when the name that it gave is gone.
+pub fn released(name: &str) -> Error {
+    Error::Unconfirmed(format!("the name '{name}' was given, and has been released since"))
+}
+
+pub(super) fn taken(name: &str, other: &SavedState) -> Error {
     Error::Checkpoint(format!(
         "the name '{name}' is taken by the checkpoint '{}', of step {}: release it, or choose another",
         other.id(),

@@ -1,13 +1,14 @@
 //! The workspace as it was between two commits, while steps go on.
 //!
 //! `reads` and `saves` pin such a cut, and run as `chore_batches` to its shards. `scrub` reads checkpoints back, and `repairs`
-//! are the saves that nobody has asked for. `keeps` decides which checkpoints stay, and a `checkpoint_check` comes before one is restored or refused.
+//! are the saves that nobody has asked for. `places` holds a save to the moment at which it was asked for. `keeps` decides which checkpoints stay, and a `checkpoint_check` comes before one is restored or refused.
 //!
 //! Whatever takes a new cut is given the `present`: the pins that keep every variable's last committed version.
 
 mod checkpoint_check;
 mod chore_batches;
 pub mod keeps;
+pub mod places;
 mod reads;
 mod repairs;
 mod save_checks;

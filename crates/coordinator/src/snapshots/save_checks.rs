@@ -68,7 +68,7 @@ pub(super) fn check_size(
     durability: &mut WorkspaceDurability,
     written: &SavedState,
 ) -> Result<(), Error> {
-    let (keep, most_bytes) = (cx.settings.checkpoints_kept, cx.settings.manifest_bytes);
+    let (keep, most_bytes) = (keeps::newest_kept(cx, id, 1), cx.settings.manifest_bytes);
     let Some(bytes) = cx.metadata(id).excess_after(written, keep, most_bytes) else { return Ok(()) };
     if keeps::make_room(cx, id, durability, |metadata| {
         metadata.excess_after(written, keep, most_bytes).is_none()

@@ -9,13 +9,13 @@ use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::saving::{Cut, Saving};
 use stepwise_ledger::workspace::Metadata;
-use stepwise_protocol::client::SessionId;
+use stepwise_protocol::client::{CallId, SessionId};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Ticket, VariableId, Version};
 
 use super::Snapshots;
 use super::chore_batches::ChoreBatchId;
-use super::keeps::Keeping;
+use super::places::PlacedSave;
 use super::store_watch::StoreWatch;
 use crate::io::StoreCallId;
 use crate::needs::Comparison;
@@ -39,15 +39,15 @@ pub enum Purpose {
 
 #[derive(Debug)]
 pub(super) struct Save {
-    /// There is none if the store was away for too long, or if an earlier leader began the save.
+    /// There is none if the store was away for too long, or if an earlier leader began the save and its client has yet to send it again.
     pub caller: Option<(SessionId, Caller)>,
     /// The user who asked for it, since it may outlast the session that did.
     pub user: Option<String>,
     /// Whether an earlier leader began it, so that nobody knows who asked for it.
     pub is_inherited: bool,
     pub purpose: Purpose,
-    /// What its checkpoint is to be kept as, if its caller is still waiting then.
-    pub keeping: Option<Keeping>,
+    /// What a client has asked of it, unless that has been told that the store is away. A reshard has none.
+    pub placed: Option<PlacedSave>,
     pub cut: Cut,
     /// Whether shards may forget each row of the cut as soon as they have copied it.
     pub spends_its_cut: bool,
@@ -108,8 +108,8 @@ pub(super) struct Saves {
     pub(super) stage_bytes: Option<u64>,
     /// What the full save under way has yet to rewrite.
     pub(super) lacking_bytes: u64,
-    /// When a full save was last in the queue.
-    pub(super) full_seen_at: Duration,
+    /// When this leader took over, until it has had a full save. The last may have left one between two stages, which will be sent again.
+    pub(super) full_left_at: Option<Duration>,
 }
 
 impl Save {
@@ -120,7 +120,7 @@ impl Save {
             is_inherited: false,
             spends_its_cut: !matches!(purpose, Purpose::Reshard(_)),
             purpose,
-            keeping: None,
+            placed: None,
             cut,
             patience: Patience::new(now),
             asked_at: now,
@@ -134,26 +134,44 @@ impl Save {
     }
 
     /// A save that must be of its very cut spends nothing, so that it can begin again after a fault.
-    pub fn kept_as(self, keeping: Option<Keeping>) -> Self {
-        let save = Self { keeping, ..self };
+    pub fn placed_as(self, placed: Option<PlacedSave>) -> Self {
+        let save = Self { placed, ..self };
         Self { spends_its_cut: save.spends_its_cut && !save.is_exact(), ..save }
     }
 
     fn is_exact(&self) -> bool {
-        self.keeping.as_ref().is_some_and(Keeping::is_exact)
+        self.placed.as_ref().is_some_and(|placed| placed.name().is_some())
+    }
+
+    /// Whether a client may yet be told of its checkpoint.
+    pub fn is_awaited(&self) -> bool {
+        self.caller.is_some() || self.placed.is_some()
+    }
+
+    pub fn is_full(&self) -> bool {
+        matches!(self.purpose, Purpose::Full(_))
+    }
+
+    fn call(&self) -> Option<(SessionId, CallId)> {
+        let placed = self.placed.as_ref().map(|placed| (placed.call.session, placed.call.call));
+        placed.or(self.caller.map(|(session, caller)| (session, caller.call)))
     }
 }
 
 impl Saves {
     /// Takes up the save that the last leader left.
     pub fn new(saving: &Saving, now: Duration) -> Self {
+        let full_since = saving.full_since().filter(|_| saving.owner().is_some_and(|call| call.is_full));
+        let purpose = full_since.map_or(Purpose::Checkpoint, Purpose::Full);
         let inherited = saving.under_way().map(|(serial, cut)| Save {
             stage: Stage::Inherited(*serial),
             is_inherited: true,
-            ..Save::new(None, Purpose::Checkpoint, Cut::clone(cut), now)
+            ..Save::new(None, purpose, Cut::clone(cut), now)
+                .placed_as(saving.owner().cloned().map(PlacedSave::inherited))
         });
         let (queue, store) = (inherited.into_iter().collect(), StoreWatch::new(now));
-        Self { queue, store, stage_bytes: None, lacking_bytes: 0, full_seen_at: now }
+        let full_left_at = full_since.is_none().then_some(now);
+        Self { queue, store, stage_bytes: None, lacking_bytes: 0, full_left_at }
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
@@ -251,12 +269,11 @@ impl Saves {
 
 impl Snapshots {
     /// Has the answer to this call go to its new connection. Says whether it is among the saves.
-    pub fn redirect_save(&mut self, session: SessionId, caller: Caller) -> bool {
-        let mut callers = self.saves.queue.iter_mut().filter_map(|save| save.caller.as_mut());
-        callers
-            .find(|(own, old)| *own == session && old.call == caller.call)
-            .map(|it| it.1 = caller)
-            .is_some()
+    pub fn redirect_save(&mut self, session: SessionId, caller: Caller, user: Option<&str>) -> bool {
+        let save = self.saves.queue.iter_mut().find(|save| save.call() == Some((session, caller.call)));
+        let Some(save) = save else { return false };
+        (save.caller, save.user, save.is_inherited) = (Some((session, caller)), user.map(Into::into), false);
+        true
     }
 
     /// Whether the first save is a reshard's, and has been written.
@@ -278,10 +295,27 @@ impl Snapshots {
         self.saves.queue.iter().any(|save| save.cut.versions.contains_key(&variable))
     }
 
-    /// Whether a client is waiting for a save that must include this variable. The later stages of a full save need not.
+    /// Whether a client may be waiting for a save that includes this variable.
+    ///
+    /// Rule: every stage of a save holds a later drop back, under any leader.
     pub fn is_saving(&self, variable: VariableId) -> bool {
-        let mut awaited =
-            self.saves.queue.iter().filter(|save| save.caller.is_some() && save.earlier_bytes == 0);
-        awaited.any(|save| save.cut.versions.contains_key(&variable))
+        self.awaited_saves_of(variable).next().is_some()
+    }
+
+    /// Whether such a save is a full one, which may take hours.
+    pub fn is_saving_in_full(&self, variable: VariableId) -> bool {
+        self.awaited_saves_of(variable).any(Save::is_full)
+    }
+
+    /// Whether a client may be waiting for any save.
+    pub fn has_awaited_saves(&self) -> bool {
+        self.saves.queue.iter().any(Save::is_awaited)
+    }
+
+    fn awaited_saves_of(&self, variable: VariableId) -> impl Iterator<Item = &Save> {
+        self.saves
+            .queue
+            .iter()
+            .filter(move |save| save.is_awaited() && save.cut.versions.contains_key(&variable))
     }
 }

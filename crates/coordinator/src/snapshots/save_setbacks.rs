@@ -10,7 +10,7 @@ use stepwise_protocol::{Ticket, VariableId};
 
 use super::chore_batches::cancel_saves_on_tasks;
 use super::save_queue::{Purpose, Save, Stage};
-use super::{Snapshots, Voided};
+use super::{Snapshots, Voided, places};
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
 
@@ -65,6 +65,7 @@ impl Snapshots {
         let why = format!("the checkpoint store failed: {why}");
         let is_overdue = |save: &Save| (now - since).min(save.patience.waited(now)) >= patience;
         for save in self.saves.queue.iter_mut().filter(|save| is_overdue(save)) {
+            save.placed = None;
             if let Some((_, caller)) = save.caller.take() {
                 Probe::SaveOutlivedCaller.hit();
                 let is_dropped = matches!(save.purpose, Purpose::Reshard(_));
@@ -72,16 +73,28 @@ impl Snapshots {
                 cx.out.refuse(caller, error(why.clone()));
             }
         }
-        // A full save waits for its next stage, but only one need do so.
-        let mut has_full = false;
-        self.drop_unawaited_saves(cx, durability, |save| match (&save.purpose, &save.stage) {
-            (Purpose::Reshard(_), _) | (Purpose::Checkpoint, Stage::Waiting) => true,
-            (Purpose::Full(_), _) if std::mem::replace(&mut has_full, true) => true,
-            _ => now - since >= LONGEST_OUTAGE,
+        if let Some(first) =
+            self.saves.queue.front().filter(|it| !matches!(it.stage, Stage::Waiting | Stage::Checked(_)))
+        {
+            places::record_owner(cx, self.id, first.placed.as_ref());
+        }
+        // The newest save has the steps of all those before it. A full save waits for its next stage too, but only one need do so.
+        let is_unawaited = |save: &&Save| !save.is_awaited() && !matches!(save.purpose, Purpose::Reshard(_));
+        let (mut later, mut has_full) = (self.saves.queue.iter().filter(is_unawaited).count(), false);
+        self.drop_saves(cx, durability, |save| {
+            if !is_unawaited(&save) {
+                return !save.is_awaited();
+            }
+            later -= 1;
+            let is_first_full = save.is_full() && !std::mem::replace(&mut has_full, true);
+            let goes_on = later == 0 || is_first_full || !matches!(save.stage, Stage::Waiting);
+            !goes_on || now - since >= LONGEST_OUTAGE
         });
     }
 
     /// Lets a variable be dropped, once no client waits for a save of it.
+    ///
+    /// Rule: no checkpoint lacks a variable that there was at its step. So the saves that have it move on to the drop.
     pub fn release_variable(
         &mut self,
         cx: &mut Context,
@@ -89,13 +102,15 @@ impl Snapshots {
         variable: VariableId,
         present: &[Ticket],
     ) {
-        if let Some(first) = self.saves.queue.front()
-            && !matches!(first.stage, Stage::Waiting)
-            && first.cut.versions.contains_key(&variable)
-        {
-            self.move_saves_to_the_present(cx, durability, present);
-        }
-        self.saves.queue.iter_mut().for_each(|save| _ = save.cut.versions.remove(&variable));
+        let Some(at) = self.saves.queue.iter().position(|save| save.cut.versions.contains_key(&variable))
+        else {
+            return;
+        };
+        let stage = std::mem::replace(&mut self.saves.queue[at].stage, Stage::Waiting);
+        self.abandon_stage(cx, durability, stage);
+        let mut cut = Cut::of(cx.metadata(self.id), present.to_vec());
+        cut.versions.remove(&variable);
+        self.saves.queue.range_mut(at..).for_each(|save| save.cut = cut.clone());
     }
 
     /// Gives up the saves and scrubs of each user who `is_out`.
@@ -116,17 +131,17 @@ impl Snapshots {
 
     /// Gives up the save that an earlier leader began, which may be anybody's. Whoever still wants it asks again.
     pub fn withdraw_inherited_save(&mut self, cx: &mut Context, durability: &mut WorkspaceDurability) {
-        self.drop_unawaited_saves(cx, durability, |save| save.is_inherited);
+        self.drop_saves(cx, durability, |save| save.is_inherited);
     }
 
-    fn drop_unawaited_saves(
+    fn drop_saves(
         &mut self,
         cx: &mut Context,
         durability: &mut WorkspaceDurability,
         mut is_chosen: impl FnMut(&Save) -> bool,
     ) {
         for save in std::mem::take(&mut self.saves.queue) {
-            if save.caller.is_none() && is_chosen(&save) {
+            if is_chosen(&save) {
                 self.abandon_stage(cx, durability, save.stage);
             } else {
                 self.saves.queue.push_back(save);
@@ -134,12 +149,12 @@ impl Snapshots {
         }
     }
 
-    /// A full save that has failed or lost its leader can be taken up again, but not for ever.
+    /// Rule: a full save joins only one that is unfinished. One that has failed leaves nothing to take up, since later damage may lie under it.
     fn forget_idle_full_save(&mut self, cx: &mut Context) {
-        if self.saves.queue.iter().any(|save| matches!(save.purpose, Purpose::Full(_))) {
-            self.saves.full_seen_at = cx.now;
-        } else if cx.state(self.id).saving.full_since().is_some()
-            && cx.now - self.saves.full_seen_at >= LONGEST_OUTAGE
+        let may_be_sent_again = self.saves.full_left_at.is_some_and(|at| cx.now - at < LONGEST_OUTAGE);
+        if cx.state(self.id).saving.full_since().is_some()
+            && !may_be_sent_again
+            && !self.saves.queue.iter().any(Save::is_full)
         {
             cx.edit(self.id, Edit::Saving(SavingEdit::Full(None)));
         }
@@ -156,8 +171,7 @@ impl Snapshots {
             if !is_loss && save.cut.renew(cx.metadata(self.id), present.to_vec()) {
                 self.saves.queue.push_back(Save { stage: Stage::Waiting, ..save });
             } else {
-                let error = Error::Checkpoint("the workspace rolled back during the save".into());
-                voided.push(Voided { session, caller, error });
+                voided.push(Voided { session, caller, error: places::rolled_back() });
             }
         }
         voided

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_ledger::catalog::SavedState;
-use stepwise_ledger::change::Edit;
+use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::saving::{Cut, SavingEdit};
 use stepwise_ledger::workspace::Metadata;
@@ -17,19 +17,19 @@ use stepwise_protocol::Ticket;
 use stepwise_protocol::client::{Checkpoint, Error, Reply, SaveProgress, SessionId};
 use stepwise_protocol::coverage::Probe;
 
-use super::keeps::{self, Keeping};
+use super::places::{self, PlacedSave};
 use super::repairs::keep_dropped_variables;
 use super::save_orders::{self, Demand, Orders};
 use super::save_queue::{Listing, Purpose, Save, SharedCheck, Stage};
 use super::store_watch::StoreWatch;
-use super::{Snapshots, save_checks};
+use super::{Snapshots, keeps, save_checks};
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
 use crate::outbox::Caller;
 use crate::shards::Shards;
 use crate::wait::Wait;
 
-/// Each waiting save holds a pin, which costs the shards memory.
+/// Each waiting save holds a pin, which costs the shards memory. As many may wait for a manifest, each with its checkpoint.
 const SAVES_WAITING: usize = 64;
 /// How often a save begins again because the store lacks something, before it fails.
 const MOST_REPAIRS: u32 = 2;
@@ -38,12 +38,12 @@ const STAGE: Duration = Duration::from_secs(25);
 /// How many times larger than the last a stage may be.
 const MOST_GROWTH: f64 = 4.0;
 
-/// Who asks for a save, and what its checkpoint is to be kept as.
+/// Who asks for a save, and for what.
 pub struct SaveRequest<'a> {
     pub session: SessionId,
     pub caller: Caller,
     pub user: Option<&'a str>,
-    pub keeping: Option<Keeping>,
+    pub placed: Option<PlacedSave>,
 }
 
 /// A reshard whose save is in the store, and not yet in the ledger.
@@ -75,19 +75,23 @@ impl Snapshots {
     pub fn save(
         &mut self,
         cx: &mut Context,
-        SaveRequest { session, caller, user, keeping }: SaveRequest,
+        SaveRequest { session, caller, user, placed }: SaveRequest,
         purpose: Purpose,
         present: &[Ticket],
     ) -> Result<(), Error> {
         cx.check_store_bytes(self.id, 0)?;
-        if self.saves.queue.len() >= SAVES_WAITING {
+        if self.saves.queue.len().max(keeps::unanswered_checkpoints(cx, self.id)) >= SAVES_WAITING {
             return Err(Error::Overloaded("too many saves are waiting".into()));
         }
         if self.saves.queue.is_empty() {
             self.saves.store = StoreWatch::new(cx.now);
         }
         let cut = Cut::of(cx.metadata(self.id), present.to_vec());
-        let save = Save::new(Some((session, caller)), purpose, cut, cx.now).kept_as(keeping);
+        match &placed {
+            Some(placed) => placed.record(cx, self.id, None),
+            None => cx.edit(self.id, Edit::Session(session, SessionEdit::Passed(caller.call))),
+        }
+        let save = Save::new(Some((session, caller)), purpose, cut, cx.now).placed_as(placed);
         self.saves.queue.push_back(Save { user: user.map(Into::into), ..save });
         Ok(())
     }
@@ -103,6 +107,7 @@ impl Snapshots {
         let unfinished = state.saving.full_since();
         let since = unfinished.unwrap_or(state.metadata.serial);
         self.save(cx, request, Purpose::Full(since), present)?;
+        self.saves.full_left_at = None;
         if unfinished.is_none() {
             cx.edit(self.id, Edit::Saving(SavingEdit::Full(Some(since))));
         }
@@ -199,9 +204,9 @@ impl Snapshots {
         written: &SavedState,
     ) -> Conclusion {
         let save = &mut self.saves.queue[0];
-        let mut written = SavedState { is_interim: save.caller.is_none(), ..written.clone() };
+        let mut written = SavedState { is_interim: !save.is_awaited(), ..written.clone() };
         match &save.purpose {
-            Purpose::Checkpoint if save.caller.is_none() => {
+            Purpose::Checkpoint if !save.is_awaited() => {
                 keep_dropped_variables(cx.state(self.id), &mut written)
             }
             Purpose::Checkpoint => {}
@@ -230,8 +235,8 @@ impl Snapshots {
                 }
             }
         }
-        let keeping = save.keeping.take().filter(|_| save.caller.is_some());
-        let checkpoint = self.record_checkpoint_as(cx, durability, Arc::new(written), keeping);
+        let placed = save.placed.take();
+        let checkpoint = self.record_checkpoint_as(cx, durability, Arc::new(written), placed);
         Conclusion::Saved(checkpoint)
     }
 
@@ -351,8 +356,8 @@ impl Snapshots {
         durability: &mut WorkspaceDurability,
         written: &SavedState,
     ) -> Result<(), Error> {
-        if let Save { keeping: Some(keeping), caller: Some(_), .. } = &self.saves.queue[0] {
-            keeping.check(cx, self.id, written)?;
+        if let Some(placed) = &self.saves.queue[0].placed {
+            placed.check(cx, self.id, written)?;
         }
         save_checks::check_size(cx, self.id, durability, written)
     }
@@ -360,6 +365,7 @@ impl Snapshots {
     fn begin_writing(&mut self, cx: &mut Context, inherited: Option<Serial>) -> Stage {
         let save = &mut self.saves.queue[0];
         save.began_at = cx.now;
+        save.placed.iter().for_each(|placed| placed.narrow(&mut save.cut));
         let serial = inherited.unwrap_or_else(|| {
             cx.edit(self.id, Edit::Serial);
             cx.metadata(self.id).serial
@@ -374,6 +380,7 @@ impl Snapshots {
         };
         if inherited.is_none() && !matches!(save.purpose, Purpose::Reshard(_)) {
             cx.edit(self.id, Edit::Saving(SavingEdit::Begun(serial, Arc::new(save.cut.clone()))));
+            places::record_owner(cx, self.id, save.placed.as_ref());
         }
         let state = cx.state(self.id);
         let orders = Orders {
@@ -402,10 +409,16 @@ impl Snapshots {
             Some(waiting) if speedup > MOST_GROWTH => (0, waiting.cut.clone()),
             _ => (self.saves.queue.len(), Cut::of(cx.metadata(self.id), present.to_vec())),
         };
-        let next = Save::new(save.caller, save.purpose, cut, cx.now).kept_as(save.keeping);
-        self.saves
-            .queue
-            .insert(position, Save { user: save.user, earlier_bytes: save.earlier_bytes, ..next });
+        let next = Save::new(save.caller, save.purpose, cut, cx.now).placed_as(save.placed);
+        self.saves.queue.insert(
+            position,
+            Save {
+                user: save.user,
+                is_inherited: save.is_inherited,
+                earlier_bytes: save.earlier_bytes,
+                ..next
+            },
+        );
     }
 
     /// `written` has only its own layers.
@@ -423,11 +436,16 @@ impl Snapshots {
         cx: &mut Context,
         durability: &mut WorkspaceDurability,
         written: Arc<SavedState>,
-        keeping: Option<Keeping>,
+        placed: Option<PlacedSave>,
     ) -> Checkpoint {
-        // Saving nothing new must not push older checkpoints out.
-        let same =
-            same_base(cx.metadata(self.id), &written).filter(|base| !base.is_interim || written.is_interim);
+        // Saving nothing new must not push older checkpoints out. But a client is given the base only if that will stay as long as a new
+        // checkpoint would, and after a restore it may be the oldest.
+        let (metadata, name) = (cx.metadata(self.id), placed.as_ref().and_then(PlacedSave::name));
+        let same = same_base(metadata, &written).filter(|base| {
+            let is_newest = metadata.checkpoints.last().is_some_and(|last| last.serial == base.serial);
+            let has_name = metadata.keeps.names_of(base.serial).any(|it| Some(it.as_str()) == name);
+            written.is_interim || has_name || is_newest && !base.is_interim
+        });
         let summary = cx.metadata(self.id).summary_of(same.unwrap_or(&written));
         self.saved_at = Some(cx.now);
         self.scrubber.note_checkpoint(cx.now);
@@ -444,13 +462,15 @@ impl Snapshots {
             let handover = keeps::handover(cx, self.id, &written);
             let state = Arc::new(cx.metadata(self.id).without_first_values(&written));
             // A checkpoint that is about to be named pushes no other out.
-            let keep =
-                cx.settings.checkpoints_kept + usize::from(keeping.as_ref().is_some_and(Keeping::is_exact));
+            let keep = match name {
+                Some(_) => keeps::newest_kept(cx, self.id, 0) + 1,
+                None => keeps::newest_kept(cx, self.id, usize::from(!state.is_interim)),
+            };
             cx.edit(self.id, Edit::Saved { state, keep });
             handover.into_iter().for_each(|edit| keeps::edit_keeps(cx, self.id, durability, edit));
             durability.note_change();
         }
-        keeping.map_or(summary, |keeping| keeping.record(cx, self.id, durability))
+        placed.map_or(summary, |placed| placed.conclude(cx, self.id, durability))
     }
 }
 
@@ -458,7 +478,7 @@ impl Snapshots {
 fn same_base<'a>(metadata: &'a Metadata, written: &SavedState) -> Option<&'a SavedState> {
     metadata.base().map(|base| &**base).filter(|base| {
         base.step == written.step
-            && base.variables.keys().eq(written.variables.keys())
             && written.variables.values().all(|saved| saved.layers.is_empty())
+            && base.declares_the_same(written)
     })
 }

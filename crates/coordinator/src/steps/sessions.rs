@@ -31,8 +31,6 @@ pub struct Session {
     pub is_behind: bool,
     /// When one of its steps last failed by its own fault.
     pub failed_at: Duration,
-    /// Whether anything has been queued on this connection.
-    has_queued: bool,
     /// The keys that a newer session of its run has cancelled, and that it has not asked for since.
     pub(super) withdrawn: VecDeque<KeyHash>,
 }
@@ -74,18 +72,8 @@ impl Steps {
         let acknowledged = open.generation.unwrap_or(runs).min(metadata.last_loss());
         cx.edit(self.id, Edit::Session(open.session, SessionEdit::Opened { attempt: open.attempt }));
         let (connection, run) = (caller.connection, open.run.clone());
-        let (queue, is_behind, failed_at, has_queued, withdrawn) = Default::default();
-        let session = Session {
-            connection,
-            user,
-            run,
-            acknowledged,
-            queue,
-            is_behind,
-            failed_at,
-            has_queued,
-            withdrawn,
-        };
+        let (queue, is_behind, failed_at, withdrawn) = Default::default();
+        let session = Session { connection, user, run, acknowledged, queue, is_behind, failed_at, withdrawn };
         self.sessions.insert(open.session, session);
         let masters = cx.leadership.masters.clone();
         let identity = self.identity(cx);
@@ -133,11 +121,6 @@ impl Steps {
         self.sessions[&id].user.as_deref()
     }
 
-    /// Whether a session has queued anything on its present connection.
-    pub fn has_queued(&self, id: SessionId) -> bool {
-        self.sessions[&id].has_queued
-    }
-
     /// Queues a request that must happen between two commits.
     pub fn queue_barrier(
         &mut self,
@@ -162,9 +145,8 @@ impl Steps {
     }
 
     pub(super) fn enqueue(&mut self, pending: PendingRequest) {
-        let Session { queue, has_queued, .. } =
+        let Session { queue, .. } =
             self.sessions.get_mut(&pending.session).expect("only an open session queues");
-        *has_queued = true;
         if queue.is_empty() {
             self.turns.push_back(pending.session);
         }

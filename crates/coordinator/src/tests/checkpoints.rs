@@ -174,7 +174,7 @@ fn a_save_that_is_sent_again_keeps_its_place_and_its_work() {
 }
 
 #[test]
-fn a_save_that_is_sent_again_includes_an_earlier_step_that_commits_only_then() {
+fn no_earlier_step_commits_behind_a_save_that_is_sent_again() {
     let (mut world, mut client) = half_saved();
     world.take_launches();
     world.saves = Some(Vec::new());
@@ -188,7 +188,9 @@ fn a_save_that_is_sent_again_includes_an_earlier_step_that_commits_only_then() {
     world.send_as(&client, save, Request::Save);
     world.release_saves();
     let outcome = world.wait(&client, save);
-    assert!(matches!(outcome, Ok(Reply::Saved(Checkpoint { step: StepNumber(3), .. }))), "{outcome:?}");
+    assert!(matches!(outcome, Ok(Reply::Saved(Checkpoint { step: StepNumber(2), .. }))), "{outcome:?}");
+    assert!(matches!(world.wait(&client, cancelled), Err(Error::Unavailable(_) | Error::Cancelled)));
+    assert_eq!(world.history(&mut client).len(), 2);
 }
 
 #[test]

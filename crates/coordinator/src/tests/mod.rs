@@ -40,6 +40,8 @@ mod repairs;
 mod resharding;
 mod rivals;
 mod room;
+mod save_answers;
+mod save_places;
 mod sharing;
 mod shortages;
 mod slow_steps;

@@ -59,7 +59,7 @@ fn one_that_must_begin_again_after_later_steps_fails_and_names_nothing() {
 }
 
 #[test]
-fn one_that_is_sent_again_after_later_steps_finds_its_own_checkpoint_or_fails() {
+fn one_that_is_sent_again_after_later_steps_finds_its_own_checkpoint() {
     for is_recorded in [true, false] {
         let mut world = World::new();
         let mut client = world.client("run");
@@ -72,11 +72,9 @@ fn one_that_is_sent_again_after_later_steps_finds_its_own_checkpoint_or_fails() 
         world.elect();
         world.reconnect(&mut client);
         world.send_as(&client, call, named("a"));
-        match world.wait(&client, call) {
-            Ok(Reply::Saved(checkpoint)) if is_recorded => assert_eq!(checkpoint.step.0, 1),
-            Err(Error::Checkpoint(why)) if !is_recorded => assert!(why.contains("later steps")),
-            other => panic!("{other:?}"),
-        }
+        world.release_saves();
+        let checkpoint = saved(&mut world, &client, call);
+        assert_eq!((checkpoint.step.0, checkpoint.names), (1, vec!["a".into()]));
     }
 }
 

@@ -15,8 +15,8 @@ use crate::context::Context;
 use crate::outbox::Caller;
 use crate::plans::beginning_of;
 use crate::sharing::budget::{USER_NAME_BYTES, record_bytes_of_users};
-use crate::snapshots::keeps::{self, Keeping};
-use crate::snapshots::{Purpose, SaveRequest, describe_variables};
+use crate::snapshots::places::{self, Placing};
+use crate::snapshots::{Purpose, SaveRequest, describe_variables, keeps};
 use crate::steps::Barrier;
 
 /// The most committed steps that one answer to a request for history lists.
@@ -35,7 +35,7 @@ impl Workspace {
     /// A variable cannot be dropped from under a save, nor the workspace from under the answers to its steps.
     ///
     /// Rule: no save begins while a variable's drop is waiting, or saves that overlap would starve it. They do pass one that
-    /// waits for a step.
+    /// waits for a step, and ordinary saves pass one that waits for a full save.
     pub(super) fn can_perform(&self, cx: &Context, request: &Request) -> bool {
         match request {
             _ if !cx.may_work(self.id) => false,
@@ -43,16 +43,23 @@ impl Workspace {
             Request::DropVariable(_) | Request::Replace(..) => {
                 !self.removed_by(cx, request).into_iter().any(|id| self.snapshots.is_saving(id))
             }
-            request if request.is_save() || matches!(request, Request::Reshard(_)) => !self.is_drop_due(cx),
+            Request::Save | Request::SaveKept { full: false, .. } if self.is_drop_due(cx, false) => false,
+            Request::SaveFull | Request::SaveKept { full: true, .. } | Request::Reshard(_) => {
+                !self.is_drop_due(cx, true)
+            }
             Request::DropWorkspace => self.durability.is_all_told(cx),
             _ => self.checkpoint_to_check(cx, request).is_none_or(|it| self.snapshots.has_checked(it)),
         }
     }
 
-    /// Whether the drop of a variable is waiting for nothing but saves.
-    pub(super) fn is_drop_due(&self, cx: &Context) -> bool {
+    /// Whether the drop of a variable is waiting for nothing but saves, with or without full ones.
+    pub(super) fn is_drop_due(&self, cx: &Context, with_full_saves: bool) -> bool {
+        let awaits_full_save =
+            |it: &Request| self.removed_by(cx, it).into_iter().any(|id| self.snapshots.is_saving_in_full(id));
         self.steps.is_barrier_waiting(|it| {
-            matches!(it, Request::DropVariable(_) | Request::Replace(..)) && !self.is_drop_behind_step(cx, it)
+            matches!(it, Request::DropVariable(_) | Request::Replace(..))
+                && !self.is_drop_behind_step(cx, it)
+                && (with_full_saves || !awaits_full_save(it))
         })
     }
 
@@ -77,13 +84,16 @@ impl Workspace {
     }
 
     /// Rule: a restore gives up the live shards only for a checkpoint that the store has just been seen to hold.
-    /// Nor is a restore or a name refused for damage that is only remembered.
+    /// Nor is any other given a name, or returned for one that it has. A save looks at the base checkpoint by itself.
+    /// Neither a restore nor a name is refused for damage that is only remembered.
     fn checkpoint_to_check<'a>(&self, cx: &Context, request: &'a Request) -> Option<&'a str> {
         match request {
             Request::Restore(checkpoint) | Request::RestoreOnto(checkpoint, _) => Some(checkpoint),
-            Request::NameCheckpoint { checkpoint, .. } => {
-                let state = cx.state(self.id);
-                state.saving.damage_in(state.metadata.find_checkpoint(checkpoint)?).and(Some(checkpoint))
+            Request::NameCheckpoint { checkpoint, .. } => Some(checkpoint),
+            Request::SaveKept { keep: Keep::Name(name), full: false } => {
+                let metadata = cx.metadata(self.id);
+                let named = metadata.find_checkpoint(name)?;
+                (named.step == metadata.head && Some(named.serial) != metadata.base).then_some(name)
             }
             _ => None,
         }
@@ -158,18 +168,17 @@ impl Workspace {
             }
             Request::Save => return self.save(cx, session, caller, false, None),
             Request::SaveFull => return self.save(cx, session, caller, true, None),
-            Request::SaveKept { keep, full } => return self.save_kept(cx, session, caller, full, keep),
+            Request::SaveKept { keep, full } => return self.save(cx, session, caller, full, Some(keep)),
             Request::NameCheckpoint { checkpoint, name, replace } => {
-                self.snapshots.take_check(&checkpoint);
+                let check = self.snapshots.take_check(&checkpoint).expect("a name waits for its check");
                 if self.steps.already_did(cx, session, caller)?.is_none() {
+                    check?;
                     keeps::name_checkpoint(cx, self.id, &mut self.durability, (&checkpoint, &name, replace))?;
                     cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
                 }
                 let metadata = cx.metadata(self.id);
-                let released = || {
-                    Error::Unconfirmed(format!("the name '{name}' was given, and has been released since"))
-                };
-                let named = metadata.summary_of(metadata.find_checkpoint(&name).ok_or_else(released)?);
+                let named = metadata
+                    .summary_of(metadata.find_checkpoint(&name).ok_or_else(|| keeps::released(&name))?);
                 self.durability.reply_when_published(cx, caller, Reply::Saved(named));
                 return Ok(None);
             }
@@ -222,40 +231,26 @@ impl Workspace {
         session: SessionId,
         caller: Caller,
         is_full: bool,
-        keeping: Option<Keeping>,
+        keep: Option<Keep>,
     ) -> Outcome {
+        let name = if let Some(Keep::Name(name)) = &keep { Some(name) } else { None };
+        let check = name.filter(|_| !is_full).and_then(|name| self.snapshots.take_check(name));
         self.steps.check_losses(cx, session)?;
-        let request = SaveRequest { session, caller, user: self.steps.user_of(session), keeping };
-        let present = self.steps.pins_of_present(cx);
-        match is_full {
-            true => self.snapshots.save_in_full(cx, request, &present)?,
-            false => self.snapshots.save(cx, request, Purpose::Checkpoint, &present)?,
+        let checked =
+            check.transpose()?.and(name).and_then(|name| cx.metadata(self.id).find_checkpoint(name));
+        let found_whole = checked.map(|state| state.serial);
+        match places::place(cx, self.id, (session, caller.call), (keep, is_full), found_whole)? {
+            Placing::Answer(first) => self.durability.reply_when_published(cx, caller, Reply::Saved(first)),
+            Placing::Write(placed) => {
+                let request =
+                    SaveRequest { session, caller, user: self.steps.user_of(session), placed: Some(placed) };
+                let present = self.steps.pins_of_present(cx);
+                match is_full {
+                    true => self.snapshots.save_in_full(cx, request, &present)?,
+                    false => self.snapshots.save(cx, request, Purpose::Checkpoint, &present)?,
+                }
+            }
         }
-        Ok(None)
-    }
-
-    fn save_kept(
-        &mut self,
-        cx: &mut Context,
-        session: SessionId,
-        caller: Caller,
-        is_full: bool,
-        keep: Keep,
-    ) -> Outcome {
-        self.steps.check_losses(cx, session)?;
-        let state = cx.state(self.id);
-        let keeping = Keeping::new(&state.metadata, keep.clone(), (session, caller.call));
-        let is_overtaken = state.sessions.get(session).is_some_and(|trace| trace.has_passed(caller.call));
-        let checkpoint = match (keeping.done(&state.metadata), keep) {
-            // It has been sent again, and the session's later steps have committed meanwhile.
-            (None, Keep::Name(name)) if is_overtaken => return Err(Keeping::slipped(&name)),
-            (None, _) => keeping.admit(cx, self.id)?,
-            (done, _) => done,
-        };
-        let Some(checkpoint) = checkpoint else {
-            return self.save(cx, session, caller, is_full, Some(keeping));
-        };
-        self.durability.reply_when_published(cx, caller, Reply::Saved(checkpoint));
         Ok(None)
     }
 
@@ -269,7 +264,7 @@ impl Workspace {
     ) -> Outcome {
         self.steps.check_losses(cx, session)?;
         if self.shards.check_reshard(cx, &counts)? {
-            let request = SaveRequest { session, caller, user: self.steps.user_of(session), keeping: None };
+            let request = SaveRequest { session, caller, user: self.steps.user_of(session), placed: None };
             let present = self.steps.pins_of_present(cx);
             self.snapshots.save(cx, request, Purpose::Reshard(counts), &present)?;
             return Ok(None);

@@ -16,6 +16,7 @@ use crate::io::{ConnectionId, StoreCallId};
 use crate::outbox::Caller;
 use crate::planner::job::Outcome;
 use crate::plans::UploadRequest;
+use crate::steps::Barrier;
 use crate::store_jobs::StoreOutput;
 
 /// From clients.
@@ -169,12 +170,21 @@ impl Workspace {
                 access?;
                 self.shards.begin_move(cx, caller, self.steps.user_of(session), &request)?;
             }
-            // A save that is sent again keeps its place and its work. Not if an earlier call is being made again too,
-            // since the save would miss what that does.
+            // A save that is sent again keeps its place and its work, and needs no second turn.
             Request::Save | Request::SaveFull | Request::SaveKept { .. } | Request::Reshard(_)
                 if access.is_ok()
-                    && !self.steps.has_queued(session)
-                    && self.snapshots.redirect_save(session, caller) => {}
+                    && self.snapshots.redirect_save(session, caller, self.steps.user_of(session)) => {}
+            request
+                if request.is_save()
+                    && cx.may_work(self.id)
+                    && cx
+                        .state(self.id)
+                        .sessions
+                        .get(session)
+                        .is_some_and(|it| it.save(caller.call).is_some()) =>
+            {
+                self.perform(cx, Barrier { session, caller, request });
+            }
             request => self.steps.queue_barrier(cx, session, caller, request)?,
         }
         Ok(())

@@ -127,7 +127,7 @@ impl Workspace {
             || self.snapshots.is_checking()
             || self.plans.first_values().bytes_under_way() > 0;
         let holds_all = self.steps.is_reading_upload()
-            || self.snapshots.save_callers().next().is_some() && self.is_drop_due(cx);
+            || self.snapshots.has_awaited_saves() && self.is_drop_due(cx, true);
         let sessions = (holds_all || is_preparing).then(|| self.steps.connections()).into_iter().flatten();
         let held = sessions
             .filter(|&(_, is_running)| holds_all || !is_running)

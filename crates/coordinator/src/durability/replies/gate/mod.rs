@@ -66,6 +66,15 @@ impl Gate {
         self.for_store.get(awaited).into_iter().flatten().map(|held| (held.caller, held.history_moved_at))
     }
 
+    /// The ids of the checkpoints that a workspace's clients are about to be told of.
+    pub fn unanswered_checkpoints(&self, id: WorkspaceId) -> impl Iterator<Item = &str> {
+        let held = [Awaited::Workspace(id), Awaited::Inspection(id)].map(|it| self.for_store.get(&it));
+        held.into_iter().flatten().flatten().filter_map(|held| match &held.reply {
+            Reply::Saved(checkpoint) => Some(checkpoint.id.as_str()),
+            _ => None,
+        })
+    }
+
     /// Notes that a long history got somewhere `at` this time. That is no help to a save whose manifest has counted already.
     pub(in crate::durability) fn note_history_moved(&mut self, id: WorkspaceId, at: Duration) {
         let held = self.for_store.get_mut(&Awaited::Workspace(id)).into_iter().flatten();
