@@ -49,9 +49,12 @@ def declare(
 class ByKey:
     """Has the calls of a module look some of its tables up by key, and use them in no other way."""
 
-    def __init__(self, tables: Mapping[str, sw.nn.KeyedEmbedding]) -> None:
+    def __init__(self, tables: Mapping[str, sw.nn.KeyedEmbedding], shapes: Mapping[str, Any]) -> None:
+        """`shapes` are those in the module, which need not have the tables' capacities."""
         self._tables = tables
-        self._whole = {it.weight: sw.identity(it.weight) for it in tables.values()}
+        self._whole = {
+            it.weight: sw.broadcast_to(it.weight.sum(0), shapes[name]) for name, it in tables.items()
+        }
 
     def weights(self, variables: Mapping[str, sw.Variable]) -> dict[str, Any]:
         """What to translate with. A table is no variable there, so that no rule takes its rows by number."""

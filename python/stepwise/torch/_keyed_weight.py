@@ -27,7 +27,9 @@ class KeyedWeight(torch.Tensor):
 
     @staticmethod
     def __new__(cls: type, rows: torch.Tensor, keys: np.ndarray, shape: torch.Size) -> KeyedWeight:
-        self = torch.Tensor._make_wrapper_subclass(cls, shape, dtype=rows.dtype, device=rows.device)
+        # A view of an ordinary tensor must be one too.
+        with torch.inference_mode(False):
+            self = torch.Tensor._make_wrapper_subclass(cls, shape, dtype=rows.dtype, device=rows.device)
         self.rows, self.keys = rows, keys
         return self
 

@@ -119,7 +119,8 @@ class Model:
         """Its tables by key, by their weights' names in the module."""
         with self._halves.widened():
             self._declare(shards, init, prefix, keyed)
-        self._by_key = _keyed.ByKey(self.keyed)
+        shapes = {name: tuple(it.tensor.shape) for it in self._tracer.weights.values() for name in it.names}
+        self._by_key = _keyed.ByKey(self.keyed, shapes)
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed
         self._calls = Calls(graph, self._by_key.weights(self.variables), prefix, seed)
         self._calls.old_padding = {name: it.first_element for name, it in self._old_padding.items()}

@@ -32,7 +32,7 @@ _RESHAPING = re.compile(r"aten\.(alias|clone|permute|squeeze|unsqueeze|view|sym_
 _ROUNDING, _SHIFT = re.compile(r"floordiv|mod|sym_(min|max|int)|trunc|floor|ceil|round"), 101
 # These arguments change with axes of length 1. What they do shows in the result.
 _ABOUT_AXES = re.compile(r"dim.*|size|repeats")
-# A gate that depends on weights alone gets no noise if it has more elements than this, as a table has.
+# If a gate that depends on weights alone has more elements than this, all its rows get the same noise.
 _MOST_FROM_WEIGHTS = 1 << 16
 _ALWAYS = "always true"
 
@@ -96,14 +96,9 @@ class _Showing:
                 self._shown += self._tensors(node)
             if node.draws or not from_inputs.isdisjoint(operands):
                 from_inputs.add(node.name)
-            elif (
-                max(math.prod(n or 1 for n in self._shape(it)) for it in [node.name, *operands])
-                > _MOST_FROM_WEIGHTS
-            ):
-                continue
             self._repeat(node)
             if is_gate:
-                self._show(node)
+                self._show(node, node.name in from_inputs)
             elif _ROUNDING.fullmatch(node.op):
                 self._shift(node)
         self._shown += self._standing_in(self._program.outputs)
@@ -171,7 +166,7 @@ class _Showing:
         self._stand_ins[node.name] = f"{node.name} shifted"
         self._nodes.append(node._replace(name=self._stand_ins[node.name], op="add", args=args))
 
-    def _show(self, gate: Node) -> None:
+    def _show(self, gate: Node, is_from_inputs: bool) -> None:
         tensors, numbers = self._tensors(gate), list(self._numbers(gate))
         name = zlib.crc32(gate.op.removeprefix("aten.").partition(".")[0].encode())
         self._shown += [name, *numbers, *self._standing_in([*tensors, *numbers])]
@@ -185,6 +180,8 @@ class _Showing:
             # Its length depends on the data, and later nodes take the real one.
             self._stand_ins.pop(gate.name, None)
             return
+        if not is_from_inputs and math.prod(shape) > _MOST_FROM_WEIGHTS and max(shape) < math.prod(shape):
+            shape[shape.index(max(shape))] = 1
         source, self._stand_ins[gate.name] = f"noise for {gate.name}", f"{gate.name} as noise"
         self._noises[source] = Type(gate.result.dtype, tuple(max(n, 0) for n in shape))
         # Choosing it over the real result keeps that one's lengths varying, as later nodes expect.

@@ -43,8 +43,9 @@ _SLICED_TO_ONE = range(2, 6)
 _MOST_MOVED = 16
 # Programs are not run if the weights that they use whole have more elements than this.
 _MOST_ELEMENTS = 1 << 27
-# How far two results may be apart, as a share of the largest element.
-_TOLERANCE = 1e-4
+# How far two results may be apart, as a share of the largest element. Programs run in float64, so this
+# can be less than float32 would show.
+_TOLERANCE = 1e-9
 
 
 def wrong_lengths(
@@ -204,9 +205,27 @@ def agree(
     if not (named <= exact_worked and exact_named <= worked):
         return False
     shapes = [spec.shape for spec in specs]
-    general, exact = (showing_gates(it, lengths_in(it, shapes), selects_one) for it in (general, exact))
+    general, exact = (
+        _widened(showing_gates(it, lengths_in(it, shapes), selects_one)) for it in (general, exact)
+    )
+    specs = [it._replace(dtype=_wide(it.dtype)) for it in specs]
     # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
     return contextvars.Context().run(_agree, general, exact, arguments, specs, weights)
+
+
+def _wide(dtype: str) -> str:
+    return "float64" if dtype == "float32" else dtype
+
+
+def _widened(program: Program) -> Program:
+    def wide(ty: Any) -> Any:
+        return list(map(wide, ty)) if isinstance(ty, list) else ty and ty._replace(dtype=_wide(ty.dtype))
+
+    return program._replace(
+        inputs={name: wide(ty) for name, ty in program.inputs.items()},
+        constants={name: x.astype(_wide(x.dtype.name)) for name, x in program.constants.items()},
+        nodes=[node._replace(result=wide(node.result)) for node in program.nodes],
+    )
 
 
 def _axes(program: Program, specs: Sequence[Spec]) -> tuple[Counter[Any], Counter[Any]]:
@@ -289,7 +308,7 @@ def _made_up_weight(g: sw.Graph, name: str, tensor: torch.Tensor) -> sw.Variable
         init = sw.init.normal(std=1 / math.sqrt(max(1, tensor.shape[1:].numel())))
     elif tensor.is_floating_point():
         init = sw.init.uniform(0.1, 0.9)
-    return g.variable(name, tuple(tensor.shape), dtype_name(tensor.dtype), init)
+    return g.variable(name, tuple(tensor.shape), _wide(dtype_name(tensor.dtype)), init)
 
 
 def _is_close(actual: np.ndarray, expected: np.ndarray) -> bool:
@@ -298,5 +317,5 @@ def _is_close(actual: np.ndarray, expected: np.ndarray) -> bool:
     if "f" not in (actual.dtype.kind, expected.dtype.kind):
         return np.array_equal(actual, expected)
     actual, expected = actual.astype(np.float64), expected.astype(np.float64)
-    tolerance = _TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=0) + 1e-7
+    tolerance = _TOLERANCE * np.abs(expected[np.isfinite(expected)]).max(initial=0) + 1e-12
     return actual.shape == expected.shape and np.allclose(actual, expected, 0, tolerance, equal_nan=True)

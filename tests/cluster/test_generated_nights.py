@@ -1,0 +1,110 @@
+"""Nights that draw the features of tables together, and are held to an oracle that is not `sw.serial()`."""
+
+import copy
+import random
+
+import numpy as np
+import pytest
+import table_oracle as oracle
+
+import stepwise as sw
+
+# Each of the first two buckets gets as many keys as it has counters.
+CANDIDATES = [(it - 50) * 0x1234567891 for it in range(100)]
+KEYS = sorted(
+    key for half in (0, 1) for key in [it for it in CANDIDATES if oracle.hashed(it) % 2 == half][:15]
+)
+EVENTS = ["grow", "reshard", "warm", "warm without state", "warm and larger", "fork", "restore", "rerun"]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with sw.local(3, 2) as cluster:
+        yield cluster
+
+
+class Week:
+    def __init__(self, cluster, seed):
+        self.cluster, self.draw, self.name = cluster, random.Random(seed), f"week-{seed}"
+        choose = self.draw.choice
+        self.rules = {"admit_after": choose([1, 2, 3]), "evict_idle": [0, 1, 3, None][seed % 4]}
+        self.rules["halve_every"] = choose([3, 1000])
+        self.delay, self.dtype = choose([0, 0, 1, 3]), choose(["float32", "float32", "float16"])
+        self.shards, self.replicas, self.init = choose([1, 2, 3]), choose([1, 3]), None
+        self.tables = [oracle.Keyed(16, self.delay, self.rules), oracle.Hashed(16, self.delay)]
+        self.session = cluster.session(self.name)
+
+    def compile(self):
+        g, capacity = sw.Graph(init=self.init), self.tables[0].capacity
+        form = {"shards": self.shards, "init": oracle.FIRST_VALUE, "dtype": self.dtype}
+        keyed = sw.nn.KeyedEmbedding(g, "keyed", capacity, 1, **form, **self.rules)
+        hashed = g.variable("hashed", (capacity, 1), **form)
+        tower = sw.replicate(
+            lambda it: sw.concatenate([keyed(it), hashed[sw.hash(it) % capacity]], 1), self.replicas
+        )
+        rows, steps = tower(g.input("keys", (None,), "int64")), []
+        for optimizer, delay in (sw.optim.SGD(0.25, 0.5), self.delay), (sw.optim.Adagrad(0.5), 0):
+            with sw.when(g.input("on", (), "bool")):
+                update = optimizer.minimize(-rows.sum(), delay=delay)
+            steps.append(self.session.compile(rows, update))
+        return steps
+
+    def check(self, rows, keys):
+        expected = np.transpose([it.values(keys) for it in self.tables])
+        np.testing.assert_allclose(rows, expected, rtol=1e-5 if self.dtype == "float32" else 2e-2)
+
+    def night(self, number, runs):
+        steps, draw, batches = self.compile(), self.draw, []
+        for at in range(20):
+            keys = [KEYS[(at // 4 * 7 + draw.randrange(12)) % len(KEYS)] for _ in range(16)]
+            which, feeds = draw.randrange(2), {"keys": keys, "on": draw.random() < 0.8}
+            self.check(steps[which].run(feeds, key=f"{number}-{at}").value, keys)
+            batches.append((which, feeds))
+            for table in self.tables if feeds["on"] else ():
+                table.train(keys, [oracle.momentum, oracle.adagrad][which], is_delayed=not which)
+        for again in (self.compile() for _ in range(runs - 1)):
+            for at, (which, feeds) in enumerate(batches):
+                again[which].run(feeds, key=f"{number}-{at}")
+        if draw.random() < 0.5:
+            self.session.apply_pending(steps[0])
+            for table in self.tables * self.delay:
+                table.apply({}, oracle.momentum, is_delayed=True)
+        self.session.save(keep=f"night-{number}")
+
+    def serve(self, folder):
+        sw.serving.export(self.cluster.store, self.session.workspace, folder, weights_only=True)
+        weights = sw.serving.load(folder)
+        slots = sw.nn.key_slots(weights["keyed/keys"], KEYS)
+        ids = [oracle.hashed(key) % len(weights["hashed"]) for key in KEYS]
+        self.check(np.c_[np.where(slots >= 0, weights["keyed"][slots, 0], 0), weights["hashed"][ids]], KEYS)
+
+    def morning(self, number, event):
+        old, self.init = self.session, None
+        if event == "restore":
+            tables = copy.deepcopy(self.tables)
+            self.night(f"bad-{number}", 1)
+            self.tables = tables
+            old.restore(f"night-{number}")
+        if event in ("grow", "warm and larger"):
+            for table in self.tables:
+                table.double()
+        self.shards = self.shards % 3 + 1 if event == "reshard" else self.shards
+        for name in ("keyed", "hashed") if event in ("grow", "reshard") else ():
+            old.grow(name, 2) if event == "grow" else old.reshard(name, self.shards)
+        if event.startswith("warm"):
+            self.init = sw.init.warm(old.workspace, moved={"hashed": "repeat"}, state="state" not in event)
+        if event.startswith(("warm", "fork")):
+            fork = (old.workspace, f"night-{number}") if event == "fork" else None
+            self.session = self.cluster.session(f"{self.name}-{number}", fork=fork)
+            old.close()
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_every_lookup_and_export_is_as_the_guides_say(cluster, tmp_path, seed):
+    week = Week(cluster, seed)
+    for number, event in enumerate([EVENTS[seed // 3 % len(EVENTS)], *week.draw.sample(EVENTS, 2), "end"]):
+        week.night(number, runs=1 + (event == "rerun"))
+        week.serve(tmp_path / str(number))
+        week.morning(number, event)
+    week.session.close()
+    assert week.tables[0].evicted or week.rules["evict_idle"] is None

@@ -1,0 +1,193 @@
+"""A table keeps its kind and its hash, and a model one source, through warm starts, restores and exports."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from known_issues import expect_fixed, known_issue
+
+import stepwise as sw
+
+IDS = {"ids": np.arange(8)}
+
+
+@pytest.fixture(scope="module")
+def files(tmp_path_factory):
+    return tmp_path_factory.mktemp("files")
+
+
+@pytest.fixture(scope="module")
+def cluster(files):
+    with sw.local(2, 1, read_roots=files) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["cluster", "serial"])
+def nights(request):
+    opener = request.getfixturevalue("cluster").session if request.param == "cluster" else sw.serial
+    with opener(f"{request.node.name}-old") as old, opener(f"{request.node.name}-new") as new:
+        yield old, new
+
+
+def train(session, is_keyed, init=0):
+    g = sw.Graph()
+    table = (
+        sw.nn.KeyedEmbedding(g, "t", 16, 2, init=init) if is_keyed else g.variable("t", (16, 2), init=init)
+    )
+    session.compile(updates=sw.optim.SGD().minimize(table[g.input("ids", 8, "int64")].sum())).run(IDS)
+
+
+@pytest.mark.parametrize("is_keyed", [False, True])
+def test_a_table_keeps_its_kind_in_its_workspace(nights, is_keyed):
+    train(session := nights[0], is_keyed)
+    before = session.variables()
+    with pytest.raises(sw.GraphError, match="the workspace has it as a"):
+        train(session, not is_keyed)
+    assert session.variables() == before
+
+
+def test_a_file_has_a_tables_keys_and_is_no_source_for_a_plain_one(nights, files):
+    old, new = nights
+    train(old, True)
+    old.export(path := files / old.workspace, {"renamed": "t"})
+    with pytest.raises(sw.GraphError, match="starts from a table by key"):
+        train(new, False, sw.init.from_file(path, "renamed"))
+    assert new.variables() == []
+    train(new, True, sw.init.from_file(path, "renamed"))
+
+
+def test_rows_do_not_start_warm_beside_other_keys(nights):
+    train(session := nights[0], True)
+    session.save()
+    session.drop("t")
+    with pytest.raises(sw.GraphError, match="but not its keys"):
+        train(session, True, sw.init.from_checkpoint(session.workspace))
+
+
+def test_a_restore_of_a_plain_table_leaves_it_no_index(nights):
+    train(session := nights[0], False)
+    session.save(keep="plain")
+    session.drop("t")
+    train(session, True)
+    session.restore("plain")
+    assert "t/keys" not in [it.name for it in session.variables()]
+    train(session, False)
+
+
+def test_an_export_by_pattern_has_a_tables_keys(cluster, tmp_path):
+    with cluster.session("exported") as session:
+        train(session, True)
+        session.save()
+    assert set(sw.serving.export(cluster.store, "exported", tmp_path, variables="t").shapes) == {
+        "t",
+        "t/keys",
+    }
+
+
+def look_up(session, count, init=None, shape=(20, 2), trainable=True, ids=sw.hash, table=lambda it: it):
+    g = sw.Graph(init=init)
+    variable = g.variable("t", shape, trainable=trainable)
+    session.compile(table(variable)[ids(g.input("ids", 8, "int64")) % count]).run(IDS)
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("how", ["frozen", "widened", "remainder", "normalized"])
+def test_no_use_of_a_table_hides_a_change_of_hash(nights, how):
+    old, new = nights
+    options = {
+        "frozen": {"trainable": False},
+        "remainder": {"ids": lambda it: it},
+        "normalized": {"table": lambda it: it / (1 + sw.square(it).sum(1, keepdims=True))},
+    }.get(how, {})
+    look_up(old, 20, **options)
+    old.save()
+    moved = {"t": sw.init.columns([1, 2])} if how == "widened" else None
+    options |= {"init": sw.init.warm(old.workspace, moved=moved), "shape": (20, 3 if moved else 2)}
+    with pytest.raises(sw.GraphError, match="its rows are for"):
+        look_up(new, 19, **options)
+    look_up(new, 20, **options)
+
+
+@pytest.mark.parametrize(("rest", "message"), [(0, "ids are hashed"), ("repeat", "reserved rows")])
+def test_nor_does_a_read_before_its_lookups_are_in_the_graph(nights, files, rest, message):
+    (old, new), g = nights, sw.Graph()
+    pq.write_table(pa.table(IDS), path := files / f"{abs(hash(old.workspace))}.parquet")
+    ids = sw.data.parquet(g, "data", path, {"ids": sw.data.hashed(20, reserve=1)}, 8).batch()["ids"]
+    old.compile(g.variable("t", (20, 2))[ids]).run()
+    old.save()
+    with pytest.raises(sw.GraphError, match=message):
+        new.read(sw.Graph().variable("t", (40, 2), init=sw.init.from_checkpoint(old.workspace, rest=rest)))
+    assert "t" not in [it.name for it in new.variables()]
+
+
+def test_the_first_record_of_an_older_table_is_warned_of(cluster):
+    with cluster.session("older") as old, cluster.session("older") as new:
+        train(old, False)
+        with pytest.warns(UserWarning, match="nothing records how ids were hashed to 't'"):
+            look_up(new, 16, shape=(16, 2))
+
+
+@known_issue("changed_hash_passes_at_the_first_night_after_an_upgrade")
+def test_a_table_with_no_record_keeps_its_hash():
+    with sw.serial() as session:
+        look_up(session, 20)
+        # Release 0.2 kept no record.
+        session._drop("t/hashed")
+        try:
+            look_up(session, 19)
+        except sw.GraphError:
+            return
+    expect_fixed(False, "another count was accepted")
+
+
+@pytest.mark.parametrize("name", [None, "latest"])
+@pytest.mark.parametrize("trainable", [False, True])
+def test_a_model_starts_from_one_checkpoint_whichever_part_comes_first(nights, name, trainable):
+    (old, new), g = nights, sw.Graph()
+    (step := old.compile(updates=[g.variable(it, 2).add(1) for it in "ab"])).run()
+    old.keep(old.save(keep="first"), "latest")
+    g = sw.Graph(init=sw.init.warm(old.workspace, name))
+    new.read(g.variable("a", 2, trainable=trainable))
+    step.run()
+    old.keep(old.save(), "latest", replace=True)
+    assert new.read(g.variable("b", 2)).tolist() == [1, 1]
+
+
+def test_the_rest_of_a_model_is_not_taken_from_another_name(nights):
+    (old, new), g = nights, sw.Graph()
+    step = old.compile(updates=[g.variable(it, 2).add(1) for it in "ab"])
+    for name in "monday", "tuesday":
+        step.run()
+        old.save(keep=name)
+    new.read(sw.Graph(init=sw.init.warm(old.workspace, "monday")).variable("a", 2))
+    g = sw.Graph(init=sw.init.warm(old.workspace, "tuesday"))
+    with pytest.raises(sw.GraphError, match="same checkpoint as the rest"):
+        new.compile([g.variable(it, 2) for it in "ab"])
+
+
+def test_a_variable_that_was_made_anew_has_not_gone_on_from_its_save(nights):
+    session, cold = nights[0], sw.Graph().variable("w", 2)
+    session.write(cold, 5)
+    session.save()
+    session.drop("w")
+    session.read(cold)
+    warm = sw.Graph(init=sw.init.warm(session.workspace)).variable("w", 2)
+    with pytest.raises(sw.GraphError, match="began cold"):
+        session.compile(warm).run()
+    session.drop("w")
+    assert [session.compile(warm).run().value[0] for _ in range(2)] == [5, 5]
+
+
+def test_new_may_name_state_and_must_name_something(nights):
+    def compiled(session, init):
+        w = sw.Graph(init=init).variable("w", ())
+        return session.compile(updates=sw.optim.SGD(1, 0.5).minimize(-w))
+
+    old, new = nights
+    compiled(old, None).run()
+    old.save()
+    with pytest.raises(sw.GraphError, match=r"new= has \['v'\]"):
+        compiled(new, sw.init.warm(old.workspace, new="v"))
+    compiled(new, sw.init.warm(old.workspace, new="*/momentum"))
+    assert (new.read("w"), new.read("w/momentum")) == (1, 0)
+    assert sw.init.warm("any", new="prefix/w")("w", 7, "prefix/w") == 7
