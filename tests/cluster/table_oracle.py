@@ -84,6 +84,8 @@ class Keyed(Table):
                 self.rows[key], self.ways[key] = {"value": FIRST_VALUE, "used": self.step}, way
                 del self.sightings[key]
         self.step += 1
+        if self.rules["admit_after"] == 1:
+            self.sightings.clear()
 
     def make_room(self, key):
         held = {self.ways[it]: it for it in self.rows if self.bucket(it) == self.bucket(key)}

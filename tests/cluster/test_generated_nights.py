@@ -91,6 +91,8 @@ class Week:
         self.shards = self.shards % 3 + 1 if event == "reshard" else self.shards
         for name in ("keyed", "hashed") if event in ("grow", "reshard") else ():
             old.grow(name, 2) if event == "grow" else old.reshard(name, self.shards)
+        for table in self.tables if event == "warm without state" else ():
+            table.forget_state()
         if event.startswith("warm"):
             self.init = sw.init.warm(old.workspace, moved={"hashed": "repeat"}, state="state" not in event)
         if event.startswith(("warm", "fork")):
