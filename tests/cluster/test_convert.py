@@ -1,6 +1,7 @@
 """`stepwise convert` gives what a CSV or TSV file holds, or names what is unclear and writes nothing."""
 
 import gzip
+import lzma
 import subprocess
 import sys
 from pathlib import Path
@@ -42,6 +43,9 @@ def convert(folder, contents, *options):
         (CLEAN.replace(",", "| ").replace("s|  T", "s, T").replace('"', ""), []),
         ("Clicks of March\n\n" + CLEAN, ["--skip", "2"]),
         (CLEAN.partition("\n")[2], ["--names", ",".join(ROWS)]),
+        (",,,,\n" + CLEAN, []),
+        ("\ufeff" + CLEAN, ["--encoding", "UTF-8"]),
+        (CLEAN.replace(",", ", ").replace("s,  T", "s, T"), []),
         (CLEAN.encode("utf-16"), ["--encoding", "utf-16"]),
     ],
 )
@@ -68,11 +72,59 @@ def test_a_file_as_it_is_really_saved_gives_the_same_rows(tmp_path, contents, op
         ("a\nZürich\n".encode("cp1252"), "--encoding"),
         (("a\n" + "x\n" * 10_000 + "Zürich\n").encode("cp1252"), "--encoding"),
         ("", "is empty"),
+        (
+            'a\tb\tc\n1\t"best kettle\t0\n2\tmug\t1\n3\ttv 55"\t0\n',
+            "line 2: a quote there is closed only in line 4",
+        ),
+        ("# Exported on Monday\nuser\titem\nann\tkettle\n", "--skip"),
+        ("Sales\nuser;item\nann;kettle\n", "--skip"),
+        ("Sales,\nuser,item\nann,kettle\n", "line 1 has no name for column_2"),
+        ("user,item\nann,kettle\nuser,item\n", "line 3, column 'user': 'user' repeats the header"),
+        ('a,b\n1,"TV 55\\""\n2,"mug"\n', "--escape"),
+        ("a\n1.5\n12e345\n", "line 3, column 'a': '12e345' is too large"),
     ],
     ids=lambda value: repr(value)[:30],
 )
 def test_an_unclear_file_is_refused_with_its_cause(tmp_path, contents, why):
     assert why in convert(tmp_path, contents)
+
+
+@pytest.mark.parametrize(
+    ("contents", "options", "columns"),
+    [
+        (",\nuser,item\nann,kettle\n", [], {"user": ["ann"], "item": ["kettle"]}),
+        ("\r\n\r\nuser,item\r\nann,kettle\r\n", [], {"user": ["ann"], "item": ["kettle"]}),
+        ('a,b\n1,"x\ny,z"\n', ["--quotes"], {"a": [1], "b": ["x\ny,z"]}),
+        (
+            "id,at\n7,\\N\n\\N,noon\n",
+            ["--null", "\\N", "--text", "id"],
+            {"id": ["7", None], "at": [None, "noon"]},
+        ),
+        (
+            'a,b\n"TV 55\\"",C:\\dir\n"say \\"hi\\",,\n\\"ok\\" \\\\",""\n',
+            ["--escape", "\\"],
+            {"a": ['TV 55"', 'say "hi",,\n"ok" \\'], "b": ["C:\\dir", None]},
+        ),
+        ("", ["--names", "a,b"], {"a": [], "b": []}),
+        ("a,b", [], {"a": [], "b": []}),
+    ],
+)
+def test_each_line_is_a_row_or_the_header_or_blank(tmp_path, contents, options, columns):
+    assert convert(tmp_path, contents, *options) == columns
+
+
+def test_a_line_break_in_a_value_survives_the_end_of_a_block(tmp_path):
+    block, start = 16 << 20, b'\r\n3,"first\r'
+    head = b"id,review\r\n" + (b"1," + b"a" * 996 + b"\r\n") * (block // 1000 - 1) + b"2,"
+    contents = head.ljust(block - len(start), b"b") + start + b'\nsecond"\r\n'
+    assert convert(tmp_path, contents)["review"][-1] == "first\r\nsecond"
+
+
+@pytest.mark.parametrize(("name", "compress"), [("a.CSV.GZ", gzip.compress), ("a.csv.xz", lzma.compress)])
+def test_a_file_is_decompressed_by_its_ending(tmp_path, name, compress):
+    (tmp_path / name).write_bytes(compress(b"x\n1\n"))
+    assert not main([str(tmp_path / name), str(tmp_path)])
+    assert pq.read_table(tmp_path / "a.parquet").to_pydict() == {"x": [1]}
 
 
 def test_text_stays_text_and_ids_keep_their_digits(tmp_path):

@@ -1,4 +1,4 @@
-"""`stepwise convert`: CSV and TSV files become Parquet. pyarrow does the reading and the writing.
+"""`stepwise convert`: CSV and TSV files become Parquet.
 
 Every value is first read as text. A column becomes numbers or booleans only if all its values, in all the
 files, are plainly that. Where it could be either, the command stops and says how to choose.
@@ -10,8 +10,7 @@ import argparse
 import collections
 import csv
 import dataclasses
-import io
-import itertools
+import lzma
 import re
 import sys
 from collections.abc import Iterator, Sequence
@@ -22,124 +21,14 @@ from typing import Any
 try:
     import pyarrow as pa
     import pyarrow.compute as pc
-    import pyarrow.csv
     import pyarrow.parquet as pq
 except ModuleNotFoundError:
     sys.exit("error: stepwise convert needs pyarrow: pip install pyarrow")
 
-_BLOCK_BYTES = 16 << 20
-"""How much of a file is parsed at once. No row may be longer."""
-_DELIMITERS = ",\t;|"
-_INTEGER = r"-?(0|[1-9]\d*)"
+from stepwise.data.delimited import BLOCK_BYTES, Source, Unclear
+
 _NULL_WORDS = r"(?i:na|n/a|null|none|nil|\\N|#N/A|-|\?)"
-_ENDING = re.compile(r"(\.(csv|tsv|tab|txt))?(\.(gz|bz2|zst|lz4))?$", re.IGNORECASE)
-
-
-class Unclear(Exception):
-    """A file cannot be converted as it is. The text names the cause."""
-
-
-class Source:
-    """One delimited file."""
-
-    def __init__(self, path: Path, options: argparse.Namespace) -> None:
-        self.path, self._options = path, options
-        with self._text() as text:
-            first = next(itertools.islice(text, options.skip, None), "")
-        if not first.strip():
-            raise Unclear(f"{path}: line {options.skip + 1} is empty. To pass over lines, use --skip N")
-        self.delimiter: str = options.delimiter or self._find_delimiter(first)
-        header = next(self._rows(), (0, [""]))[1]
-        self._is_spaced = len(header) > 1 and all(it.startswith(" ") for it in header[1:])
-        """Whether a space follows each delimiter, and so is no part of a value."""
-        if not options.names and any(re.fullmatch(r"-?[\d.]+", it) for it in header):
-            raise Unclear(
-                f"{path}: line {options.skip + 1} has a number, so it may not be a header. Name the columns "
-                "with --names A,B,C, and add --skip 1 if it is one"
-            )
-        self.names: list[str] = [it.strip() for it in options.names or header]
-        self.unnamed = {f"column_{at + 1}" for at, name in enumerate(self.names) if not name}
-        self.names = [name or f"column_{at + 1}" for at, name in enumerate(self.names)]
-        for name, count in collections.Counter(self.names).items():
-            if count > 1:
-                raise Unclear(f"{path}: {count} columns are named {name!r}. Use --skip 1 --names A,B,C")
-        # pyarrow drops a stray quote, and takes an open one to run to the end of the file.
-        with pa.input_stream(str(path)) as stream:
-            self._has_quotes = any(b'"' in block for block in iter(lambda: stream.read(_BLOCK_BYTES), b""))
-        if self._has_quotes and not options.no_quotes:
-            self._check_rows()
-
-    def _text(self) -> io.TextIOWrapper:
-        encoding = "utf-8-sig" if self._options.encoding == "utf-8" else self._options.encoding
-        return io.TextIOWrapper(pa.input_stream(str(self.path)), encoding, newline="")
-
-    def _find_delimiter(self, line: str) -> str:
-        found = [it for it in _DELIMITERS if it in re.sub(r'"[^"]*"', "", line)]
-        if len(found) > 1 and "\t" not in found:
-            raise Unclear(f"{self.path}: its first line has {found}. Say which parts it, with --delimiter")
-        return "\t" if "\t" in found else next(iter(found), ",")
-
-    def _rows(self) -> Iterator[tuple[int, list[str]]]:
-        """Each row with the number of its last line. This is slow, and is for finding what is wrong."""
-        quoting = csv.QUOTE_NONE if self._options.no_quotes else csv.QUOTE_MINIMAL
-        with self._text() as text:
-            lines = itertools.islice(text, self._options.skip, None)
-            reader = csv.reader(lines, delimiter=self.delimiter, quoting=quoting, strict=True)  # type: ignore[arg-type]
-            try:
-                yield from (
-                    (reader.line_num + self._options.skip, row) for row in reader if any(map(str.strip, row))
-                )
-            except csv.Error as error:
-                raise Unclear(
-                    f"{self.path}, line {reader.line_num + self._options.skip}: a quote is out of place "
-                    f"({error}). If quotes are plain text in this file, pass --no-quotes"
-                ) from None
-
-    def _check_rows(self) -> None:
-        for line, row in self._rows():
-            if len(row) != len(self.names):
-                raise Unclear(
-                    f"{self.path}, line {line}: it has {len(row)} fields, and there are {len(self.names)} "
-                    "columns. Use --skip N for lines above the header, or --delimiter; or mend that line"
-                )
-
-    def where(self, column: str, value: str) -> str:
-        at, rows = self.names.index(column), itertools.islice(self._rows(), not self._options.names, None)
-        line = next((line for line, row in rows if row[at].strip() == value), "?")
-        return f"{self.path}, line {line}"
-
-    def batches(self) -> Iterator[pa.RecordBatch]:
-        """Its rows as text. An empty field is null, and a row of nothing but those is left out."""
-        options = self._options
-        reading = pyarrow.csv.ReadOptions(
-            block_size=_BLOCK_BYTES,
-            skip_rows=options.skip,
-            skip_rows_after_names=int(not options.names),
-            column_names=self.names,
-            encoding=options.encoding,
-        )
-        parsing = pyarrow.csv.ParseOptions(
-            delimiter=self.delimiter,
-            quote_char=not options.no_quotes and '"',
-            newlines_in_values=self._has_quotes,
-            invalid_row_handler=lambda row: "error" if row.text.strip() else "skip",
-        )
-        converting = pyarrow.csv.ConvertOptions(
-            column_types=dict.fromkeys(self.names, pa.string()), null_values=[""], strings_can_be_null=True
-        )
-        try:
-            for batch in pyarrow.csv.open_csv(str(self.path), reading, parsing, converting):
-                if self._is_spaced:
-                    bare = [pc.replace_substring_regex(it, "^ ", "") for it in batch.columns[1:]]
-                    bare = [pc.if_else(pc.equal(it, ""), None, it) for it in bare]
-                    batch = pa.record_batch([batch.column(0), *bare], batch.schema)
-                is_filled = batch.column(0).is_valid()
-                for column in batch.columns[1:] if batch.column(0).null_count else ():
-                    is_filled = pc.or_(is_filled, column.is_valid())
-                yield batch if is_filled.true_count == len(batch) else batch.filter(is_filled)
-        except pa.ArrowInvalid as error:
-            self._check_rows()
-            raise Unclear(f"{self.path}: {error}") from None
+_ENDING = re.compile(r"(\.(csv|tsv|tab|txt))?(\.(gz|bz2|zst|lz4|xz))?$", re.IGNORECASE)
 
 
 @dataclasses.dataclass
@@ -161,25 +50,34 @@ class Tally:
     def add(self, source: Source, values: pa.Array) -> None:
         point = re.escape(self.options.decimal or ".")
         # A value has the first form that fits it.
-        forms = {
-            "integer": r"-?(0|[1-9]\d{0,14})",
-            "long": r"-?[1-9]\d{15,19}",
-            "code": r"[-+]?\d+",
-            "header": re.escape(self.name),
-            "grouped": rf"-?[1-9]\d{{0,2}}{point}\d{{3}}",
-            "float": rf"[-+]?(((0|[1-9]\d*)({point}\d*)?|{point}\d+)([eE][-+]?\d+)?|(?i:nan|inf(inity)?))",
-            "boolean": r"(?i:true|false)",
-            "null word": _NULL_WORDS,
-            "formatted": r"[-+(\x{2212}\p{Sc} ]*\p{Nd}[\p{Nd}.,\x{ff0e}'\pZ]*[-%)\p{Sc}]*",
-            "text": r"(?s:.*)",
-        }
+        forms = [
+            ("integer", r"-?(0|[1-9]\d{0,14})"),
+            ("long", r"-?[1-9]\d{15,19}"),
+            ("code", r"[-+]?\d+"),
+            ("header", re.escape(self.name)),
+            ("grouped", rf"-?[1-9]\d{{0,2}}{point}\d{{3}}"),
+            ("float", rf"[-+]?(((0|[1-9]\d*)({point}\d*)?|{point}\d+)([eE][-+]?\d+)?|(?i:nan|inf(inity)?))"),
+            ("boolean", r"(?i:true|false)"),
+            ("null word", _NULL_WORDS),
+            ("formatted", r"\d{1,3}(\.\d{3})+"),
+            # A date, a version or an address.
+            ("text", r"\d+(\.\d+){2,}"),
+            ("formatted", r"[-+(\x{2212}\p{Sc} ]*\p{Nd}[\p{Nd}.,\x{ff0e}'\pZ]*[-%)\p{Sc}]*"),
+            ("text", r"(?s:.*)"),
+        ]
         rest = pc.unique(self.bare(values)).drop_null()
-        for form, pattern in forms.items():
+        for form, pattern in forms:
             fits = pc.match_substring_regex(rest, f"^({pattern})$")
             if fits.true_count:
                 found, rest = rest.filter(fits), rest.filter(pc.invert(fits))
                 self.counts[form] += len(found)
                 self.first.setdefault(form, (source, found[0].as_py()))
+                if form == "float":
+                    is_huge = pc.and_(
+                        pc.is_inf(self.cast(found, pa.float64())), pc.match_substring_regex(found, r"\d")
+                    )
+                    for value in found.filter(is_huge)[:1]:
+                        self.first.setdefault("huge", (source, value.as_py()))
                 if form in ("integer", "long"):
                     numbers = found.cast(pa.int64() if form == "integer" else pa.decimal128(20, 0))
                     least, most = pc.min_max(numbers).values()
@@ -213,6 +111,8 @@ class Tally:
             return pa.uint64() if self.least >= 0 and self.most < 2**64 else pa.string()
         if not forms <= {"integer", "long", "grouped", "float"}:
             return pa.string()
+        if "huge" in self.first:
+            raise self._unclear("huge", "is too large for a float")
         if max(self.most, -self.least) >= 2**53:
             raise self._unclear("long", "is among floats, which cannot hold all its digits")
         if "float" not in forms and self.first["grouped"][0].delimiter == ";" and not self.options.decimal:
@@ -229,8 +129,11 @@ class Tally:
         )
 
     def cast(self, values: pa.Array, wanted: pa.DataType) -> pa.Array:
-        if wanted in (pa.string(), pa.null()):
-            return values if wanted == pa.string() else pa.nulls(len(values))
+        if wanted == pa.null():
+            return pa.nulls(len(values))
+        if wanted == pa.string():
+            is_null = pc.is_in(pc.utf8_trim_whitespace(values), pa.array(self.options.null, pa.string()))
+            return pc.if_else(is_null, None, values)
         bare = self.bare(values)
         return (pc.replace_substring(bare, ",", ".") if self.options.decimal == "," else bare).cast(wanted)
 
@@ -250,10 +153,10 @@ def convert(paths: Sequence[Path], output: Path, options: argparse.Namespace, po
     for name in sorted(set(options.text) - tallies.keys()):
         raise Unclear(f"--text names {name!r}, but the columns are {', '.join(tallies)}")
     for source in sources:
-        names = [name for name in source.names if name not in options.text]
         for batch in _read_ahead(source.batches(), pool):
-            for job in [pool.submit(tallies[name].add, source, batch[name]) for name in names]:
+            for job in [pool.submit(tallies[name].add, source, batch[name]) for name in source.names]:
                 job.result()
+        _check_header(source, [tallies[name] for name in source.names])
     types = {name: pa.string() if name in options.text else it.settle() for name, it in tallies.items()}
     # A delimiter at the end of each line makes a column with no name and no values.
     empty = {name for source in sources for name in source.unnamed if types[name] == pa.null()}
@@ -276,6 +179,21 @@ def convert(paths: Sequence[Path], output: Path, options: argparse.Namespace, po
     return [f"Wrote {rows:,} rows to {output}", *described]
 
 
+def _check_header(source: Source, tallies: list[Tally]) -> None:
+    """Refuses a title that has passed for the header, and a header that has passed for a row."""
+    # pandas gives its index no name, and writes that first.
+    for tally in (it for it in tallies[1:] if it.name in source.unnamed and it.counts):
+        raise Unclear(
+            f"{source.path}: line {source.header_line} has no name for {tally.name}, so it may be a title. "
+            "Use --skip N for lines above the header, or name the columns with --names A,B,C and skip it"
+        )
+    if len(tallies) > 1 and all("header" in it.first for it in tallies):
+        holder, name = tallies[0].first["header"]
+        raise Unclear(
+            f"{holder.where(name, name)}, column {name!r}: {name!r} repeats the header. Take that line out"
+        )
+
+
 def _read_ahead(batches: Iterator[pa.RecordBatch], pool: Executor) -> Iterator[pa.RecordBatch]:
     """Parses the next batch while the caller works on this one."""
     coming = pool.submit(next, batches, None)
@@ -289,13 +207,15 @@ def _open(path: Path, options: argparse.Namespace) -> Source:
         return Source(path, options)
     except UnicodeError as error:
         raise Unclear(f"{path}: {_undecodable(error)}") from None
+    except (OSError, EOFError, lzma.LZMAError) as error:
+        raise Unclear(f"{path}: {error}") from None
 
 
 def _undecodable(error: UnicodeError) -> str:
     return f"{error}. Say how it is encoded, such as with --encoding cp1252 or --encoding utf-16"
 
 
-def _delimiter(text: str) -> str:
+def _character(text: str) -> str:
     if len(text := "\t" if text in ("tab", r"\t") else text) != 1:
         raise argparse.ArgumentTypeError("it is one character, or 'tab'")
     return text
@@ -306,25 +226,29 @@ def main(arguments: Sequence[str] | None = None) -> Any:
     add = parser.add_argument
     add("inputs", nargs="+", type=Path, metavar="INPUT", help="a file, which may be compressed")
     add("output", type=Path, metavar="OUTPUT", help="NAME.parquet, or a folder for a file from each input")
-    add("--delimiter", type=_delimiter, help="by default, the one of , ; | and tab that the header has")
+    add("--delimiter", type=_character, help="by default, the one of , ; | and tab that the header has")
     add("--names", type=lambda text: text.split(","), metavar="A,B,C", help="for files with no header")
     add("--skip", type=int, default=0, metavar="N", help="lines to pass over at the top")
     add("--text", action="append", default=[], metavar="COLUMN", help="keep this column as text")
-    add("--null", action="append", default=[], metavar="WORD", help="a word for null among numbers")
+    add("--null", action="append", default=[], metavar="WORD", help="a word for null, in any column")
     add("--decimal", choices=[".", ","], metavar="MARK", help="the decimal mark")
-    add("--no-quotes", action="store_true", help="take quotes for plain text")
+    add("--quotes", action=argparse.BooleanOptionalAction, help="whether quotes enclose values, or are text")
+    add("--escape", type=_character, metavar="SIGN", help="what comes before a quote inside quotes")
     add("--encoding", default="utf-8", help="by default, utf-8")
     options = parser.parse_args(arguments)
-    csv.field_size_limit(_BLOCK_BYTES)
+    if options.escape and (options.quotes is False or options.escape == '"'):
+        options.escape = None
+    csv.field_size_limit(BLOCK_BYTES)
     try:
         with ThreadPoolExecutor(pa.cpu_count()) as pool:
             print(*convert(options.inputs, options.output, options, pool), sep="\n")
     except UnicodeError as error:
         return f"error: {_undecodable(error)}"
-    except (Unclear, OSError, LookupError, ValueError) as error:
+    except (Unclear, OSError, EOFError, lzma.LZMAError, LookupError, ValueError) as error:
         return f"error: {error}"
     return 0
 
 
 if __name__ == "__main__":
+    sys.stdout.reconfigure(errors="backslashreplace")  # type: ignore[union-attr]
     sys.exit(main())
