@@ -16,6 +16,7 @@ import pytest
 import stepwise as sw
 
 NOON, SECONDS = datetime(2024, 3, 1, 12), 1_709_294_400
+UUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
 
 
 def write(path, columns, **options):
@@ -272,8 +273,12 @@ class Bucket(BaseHTTPRequestHandler):
             status = 403
         elif "list-type" in query:
             time = "<LastModified>2024-03-01T00:00:00Z</LastModified>"
-            entry = "<Contents><Key>{}</Key><Size>1</Size>" + time + "</Contents>"
-            found = (entry.format(it) for it in objects if it.startswith(query.get("prefix", [""])[0]))
+            entry = "<Contents><Key>{}</Key><Size>{}</Size>" + time + "</Contents>"
+            found = (
+                entry.format(it, len(objects[it]))
+                for it in objects
+                if it.startswith(query.get("prefix", [""])[0])
+            )
             body = f"<ListBucketResult>{''.join(found)}</ListBucketResult>".encode()
         elif key not in objects:
             status = 404
@@ -334,18 +339,20 @@ def test_a_buckets_names_are_taken_as_it_shows_them(bucket):
 )
 def test_a_log_that_a_bucket_will_not_list_is_asked_for_by_name(bucket, log):
     bucket.listable = "logs/at=13"
-    assert read(bucket.url("logs/at=13")) == [1]
+    assert read(bucket.url("logs/at=13"), plain_files=True) == [1]
     bucket.objects[f"logs/{log}"] = b'{"version": 1}'
     with refused(r"logs belongs to .*(Delta|Spark)"):
-        read(bucket.url("logs/at=13"))
+        read(bucket.url("logs/at=13"), plain_files=True)
 
 
-def test_sparks_files_are_refused_if_the_bucket_hides_where_their_log_would_be(bucket):
-    name = f"team/clicks/day=1/part-00000-{UUID}.c000.snappy.parquet"
+@pytest.mark.parametrize("own", [f"part-00000-{UUID}.c000.snappy.parquet", f"part-{UUID}-0.parquet"])
+def test_files_are_refused_if_the_bucket_hides_where_their_log_would_be(bucket, own):
+    name = f"team/clicks/day=1/{own}"
     bucket.objects[name], bucket.listable = bucket.objects["logs/at=13/a.parquet"], "team/clicks/day=1"
-    with refused(r"may belong to a Delta Lake table.*team/clicks/_delta_log"):
-        read(bucket.url("team/clicks/day=1"))
-    assert read([bucket.url(name)]) == [1]
+    for location in (bucket.url("team/clicks/day=1"), [bucket.url(name)]):
+        with refused(r"may belong to a Delta Lake table.*team/clicks/_delta_log"):
+            read(location)
+        assert read(location, plain_files=True) == [1]
     bucket.listable = "team/clicks"
     assert read(bucket.url("team/clicks/day=1")) == read(bucket.url("team/clicks")) == [1]
 
@@ -374,7 +381,6 @@ def test_in_time_order_the_replicas_go_through_the_files_together(tmp_path, seed
     assert (np.mean(np.diff(rows) == 1) > 0.5) == (seed is None)
 
 
-UUID = "0f8fad5b-d9cb-469f-a165-70867728950e"
 CLOSED_LOGS = {
     "day=1/a.parquet": ("_delta_log", "Delta"),
     f"rows/day=1/00000-0-{UUID}.parquet": ("metadata", "Iceberg"),
@@ -397,3 +403,20 @@ def test_a_table_is_refused_though_its_log_may_not_be_listed(tmp_path, monkeypat
     monkeypatch.setattr(sw.data.tables, "_probe", lambda _, *place: probe(Denying(), *place))
     with refused(f"belongs to .*{kind}"):
         read(tmp_path / name)
+
+
+def test_a_bucket_gives_the_files_that_a_folder_does(bucket, tmp_path, monkeypatch):
+    names = ["days/day=1/a", "days/day=10/a", "days/day=11/a", "exports/a[1]", "exports/a1", "exports/b"]
+    for at, name in enumerate(names):
+        write(tmp_path / f"{name}.parquet", {"x": [at]})
+        bucket.objects[f"{name}.parquet"] = (tmp_path / f"{name}.parquet").read_bytes()
+    settings = {"ENDPOINT": f"http://127.0.0.1:{bucket.server_port}", "ALLOW_HTTP": "true"}
+    for name, value in (settings | {"ACCESS_KEY_ID": "a", "SECRET_ACCESS_KEY": "b"}).items():
+        monkeypatch.setenv(f"AWS_{name}", value)
+    for path, rows in {"days/day=1?": [1, 2], "days/d?y=1": [0], "exports/a[1].parquet": [3]}.items():
+        assert read(tmp_path / path) == read(bucket.url(path)) == read(f"s3://data/{path}") == rows
+    bucket.objects["exports/b.parquet"] = b""
+    (tmp_path / "exports/b.parquet").write_bytes(b"")
+    for location in (tmp_path / "exports", bucket.url("exports")):
+        with refused("b.parquet: .*cut short"):
+            read(location)

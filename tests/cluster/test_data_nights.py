@@ -355,7 +355,7 @@ def test_nor_one_into_another_folder_or_with_new_rows(folder, numbers, name, cha
 def test_nor_one_whose_parts_go_at_another_time(session, folder, case):
     sw.fit(*night(session, add(folder / "hourly", 0, 1, 2).parent, only_new=True))
     if case == "a ledger without samples":
-        ledger = Ledger.decode(session.read("train/files0"))
+        ledger = Ledger.decode({"files0": session.read("train/files0")})
         body = [
             word for row in (*ledger.meanings.items(), *(it[:6] for it in ledger.entries)) for word in row
         ]
@@ -466,7 +466,9 @@ def test_rows_that_are_equal_by_chance_do_not_stop_a_folder_whose_files_expire(t
         assert session.read("seen").sum() == 12 * rows + sum(range(12))
 
 
-def test_the_search_for_repacked_rows_reads_one_column_of_the_new_files(cluster, folder):
+def test_the_search_for_repacked_rows_reads_little_of_the_new_files(cluster, folder):
+    """That is two of their 40 columns, and the first of their 50 row groups."""
+
     def bytes_read():
         with open("/proc/self/io") as counts:
             return int(counts.readline().split()[1])
@@ -474,15 +476,15 @@ def test_the_search_for_repacked_rows_reads_one_column_of_the_new_files(cluster,
     random, names = np.random.default_rng(0), [f"x{at}" for at in range(40)]
     with cluster.session(folder.name) as session:
         for day in range(4):
-            table = pa.table({name: random.random(50_000, np.float32) for name in names})
-            pq.write_table(table, path := add(folder) / f"{day}.parquet", row_group_size=10_000)
+            table = pa.table({name: random.random(250_000, np.float32) for name in names})
+            pq.write_table(table, path := add(folder) / f"{day}.parquet", row_group_size=5000)
             (folder / f"{day - 2}.parquet").unlink(missing_ok=True)
             before, g = bytes_read(), sw.Graph()
             data = sw.data.parquet(
                 g, "train", folder, dict.fromkeys(names, "float32"), 50_000, only_new=True, files_expire=True
             )
             sw.fit(session.compile(updates=g.variable("sum", ()).add(data.batch()["x0"].sum())), data)
-            assert not day or bytes_read() - before < path.stat().st_size / 10
+            assert not day or bytes_read() - before < path.stat().st_size / 8
 
 
 def test_nor_without_only_new(session, folder):
@@ -566,5 +568,11 @@ def test_a_workspace_that_kept_no_record_must_say_what_it_has_read(session, fold
         sw.fit(step, data)
     data.resume(session, already_read="[01].parquet") if only_new else data.restart(session)
     sw.fit(step, data)
-    sw.fit(*night(session, add(folder, 3), only_new=True))
+    step, data = night(session, add(folder, 3), only_new=True)
+    if not only_new:
+        # A restart does not say what was read before it.
+        with pytest.raises(sw.InvalidRequest, match="kept no record"):
+            sw.fit(step, data)
+        data.resume(session)
+    sw.fit(step, data)
     assert passes(session) == ([1, 1, 1, 1] if only_new else [2, 2, 1, 1])

@@ -62,15 +62,23 @@ fn fill(mut stream: impl Read, out: &mut [u8]) -> Result<()> {
     if stream.read(&mut [0])? == 0 { Ok(()) } else { Err(wrong_size()) }
 }
 
-/// Blocks that each begin with their sizes after and before decompression.
+/// Blocks that each begin with their size after decompression. Each is in as many pieces as it takes, which begin with their sizes before it.
 fn hadoop_lz4(packed: &[u8], mut out: &mut [u8]) -> Result<()> {
+    fn size(input: &mut Input) -> Result<u64> {
+        Ok(input.bytes(4)?.iter().fold(0, |size, &byte| size << 8 | u64::from(byte)))
+    }
     let mut input = Input(packed);
     while !input.0.is_empty() {
-        let mut size =
-            || input.bytes(4).map(|bytes| bytes.iter().fold(0, |size, &byte| size << 8 | u64::from(byte)));
-        let (length, packed_length) = (size()?, size()?);
-        let block = out.split_off_mut(..length as usize).ok_or_else(wrong_size)?;
-        Codec::RawLz4.decompress(input.bytes(packed_length)?, block)?;
+        let mut block = out.split_off_mut(..size(&mut input)? as usize).ok_or_else(wrong_size)?;
+        loop {
+            let packed_length = size(&mut input)?;
+            let length =
+                lz4_flex::block::decompress_into(input.bytes(packed_length)?, block).map_err(Error::other)?;
+            block = &mut block[length..];
+            if block.is_empty() {
+                break;
+            }
+        }
     }
     if out.is_empty() { Ok(()) } else { Err(wrong_size()) }
 }

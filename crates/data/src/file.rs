@@ -12,7 +12,7 @@ use stepwise_graph::ops::{Column, DataFile};
 use stepwise_tensor::account::Reservation;
 use twox_hash::XxHash3_64;
 
-use crate::column::Values;
+use crate::column::{Values, check_cell};
 use crate::footer::{self, RowGroup};
 use crate::object::Object;
 use crate::pages::Pages;
@@ -91,6 +91,11 @@ impl ParquetFile {
         chunks.fold(0, |sum, bytes| sum.saturating_add(bytes.end - bytes.start))
     }
 
+    /// Whether the schema's column with this index has only nulls. Its type then says nothing, since its writer had no value to go by.
+    pub fn is_blank(&self, leaf: usize) -> bool {
+        self.footer.groups.iter().all(|group| group.chunks[leaf].is_blank)
+    }
+
     pub fn blame(&self, column: &Column, error: &io::Error) -> DataError {
         let (place, column, reason) = (self.place.clone(), column.name.clone(), error.to_string());
         unless_outage(&self.object, &self.place, DataError::Column { place, column, reason })
@@ -103,10 +108,11 @@ impl ParquetFile {
         rows: Range<u64>,
         values: &mut Values,
     ) -> io::Result<()> {
+        let suits = |leaf| check_cell(column, self.footer.schema.column(leaf).max_rep_level()).is_ok();
         let (leaf, mut first) = match source {
-            Source::Leaf(leaf) => (leaf, 0),
+            Source::Leaf(leaf) if suits(leaf) || !self.is_blank(leaf) => (leaf, 0),
             Source::Partition(text) => return values.repeat(column, text.as_deref(), rows),
-            Source::Nulls | Source::Absent => return values.repeat(column, None, rows),
+            Source::Leaf(_) | Source::Nulls | Source::Absent => return values.repeat(column, None, rows),
         };
         for group in &self.footer.groups {
             let next = first + group.rows;

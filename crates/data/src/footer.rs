@@ -22,6 +22,8 @@ pub(crate) struct Chunk {
     pub bytes: Range<u64>,
     /// Parquet's number for how they are compressed.
     pub codec: u8,
+    /// Whether its statistics say that it has only nulls.
+    pub is_blank: bool,
 }
 
 pub(crate) fn too_large(error: TensorError) -> Error {
@@ -86,12 +88,18 @@ fn row_group(input: &mut Input, columns: usize) -> Result<RowGroup> {
 
 fn chunk(input: &mut Input) -> Result<Chunk> {
     let (mut codec, mut length, mut data_start, mut dictionary_start) = (None, None::<u64>, None, None);
+    let (mut values, mut nulls) = (None, None);
     input.fields(|input, id, wire| match (id, wire) {
         (3, Wire::Struct) => input.fields(|input, id, wire| match (id, wire) {
             (4, Wire::Integer) => input.integer().map(|it| codec = Some(it)),
+            (5, Wire::Integer) => input.signed().map(|it| values = Some(it)),
             (7, Wire::Integer) => input.integer().map(|it| length = Some(it)),
             (9, Wire::Integer) => input.signed().map(|it| data_start = Some(it)),
             (11, Wire::Integer) => input.signed().map(|it| dictionary_start = Some(it)),
+            (12, Wire::Struct) => input.fields(|input, id, wire| match (id, wire) {
+                (3, Wire::Integer) => input.signed().map(|it| nulls = Some(it)),
+                _ => input.skip(wire),
+            }),
             _ => input.skip(wire),
         }),
         _ => input.skip(wire),
@@ -102,5 +110,8 @@ fn chunk(input: &mut Input) -> Result<Chunk> {
         .or(data_start)
         .and_then(|start| u64::try_from(start).ok());
     let bytes = start.zip(length).map(|(start, length)| start..start + length);
-    bytes.zip(codec).map(|(bytes, codec)| Chunk { bytes, codec }).ok_or_else(corrupt)
+    bytes
+        .zip(codec)
+        .map(|(bytes, codec)| Chunk { bytes, codec, is_blank: nulls.is_some() && nulls == values })
+        .ok_or_else(corrupt)
 }

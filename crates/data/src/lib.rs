@@ -29,7 +29,7 @@ mod window;
 pub use error::{DataError, Result};
 pub use lane::{Lanes, Loading, Waker};
 pub use roots::Roots;
-pub use samples::{find_sampled, sample};
+pub use samples::{Sample, find_copy, witnesses};
 pub use survey::{Surveyed, list, survey};
 pub use tensor_file::{HeaderCache, HeaderRoom, TensorRead, TensorRows};
 pub use value::{hash_of, key_of};

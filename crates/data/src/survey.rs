@@ -29,8 +29,8 @@ pub struct Surveyed {
     digest: Option<u64>,
     /// There is none if it is that of the Parquet file before.
     schema: Option<Schema>,
-    /// The kind of each wanted column's values or else `absent`, and its name and its bytes in the file.
-    columns: Vec<(&'static str, Option<String>, u64)>,
+    /// The kind of each wanted column's values or else `absent` or `blank`, its name and its bytes in the file, and its value in a folder's name.
+    columns: Vec<(&'static str, Option<String>, u64, Option<String>)>,
 }
 
 #[derive(PartialEq, Serialize)]
@@ -124,20 +124,23 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
     let catalog = Catalog::new(&file.footer.schema, &file.place);
     let describe = |column: &Column| -> io::Result<_> {
         Ok(match catalog.find(&column.name)? {
+            Source::Leaf(leaf) if file.is_blank(leaf) => {
+                ("blank", Some(catalog.names[leaf].clone()), 0, None)
+            }
             Source::Leaf(leaf) => {
                 let descriptor = file.footer.schema.column(leaf);
                 check_cell(column, descriptor.max_rep_level())?;
-                (kind_of(&descriptor), Some(catalog.names[leaf].clone()), file.bytes_of(leaf))
+                (kind_of(&descriptor), Some(catalog.names[leaf].clone()), file.bytes_of(leaf), None)
             }
             Source::Partition(Some(text)) => {
                 check_cell(column, 0)?;
                 let raw = Raw::of_folder(&text, column.reading);
                 value::push(&mut Vec::new(), column, raw)
                     .map_err(|why| io::Error::other(format!("its folder's name {why}")))?;
-                (if matches!(raw, Raw::Text(_)) { "text" } else { "number" }, None, 0)
+                (if matches!(raw, Raw::Text(_)) { "text" } else { "number" }, None, 0, Some(text))
             }
-            Source::Partition(None) | Source::Nulls => ("null", None, 0),
-            Source::Absent => ("absent", None, 0),
+            Source::Partition(None) | Source::Nulls => ("null", None, 0, None),
+            Source::Absent => ("absent", None, 0, None),
         })
     };
     // Writers give an empty file whatever schema they like.

@@ -1,6 +1,8 @@
 //! What one value of a file becomes in a tensor.
 
-use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime};
+use chrono::format::{Parsed, StrftimeItems, parse_and_remainder};
+use chrono::{DateTime, FixedOffset};
+use num_bigint::BigInt;
 use parquet::data_type::Int96;
 use stepwise_graph::ops::{Column, IdForm, Reading};
 use stepwise_tensor::DType;
@@ -11,6 +13,9 @@ pub(crate) const NANOSECONDS_A_DAY: i64 = 86_400_000_000_000;
 /// The Julian day of 1 January 1970.
 const JULIAN_1970: i64 = 2_440_588;
 
+/// A decimal with more binary digits is refused. No writer's has over 256, and the work grows with their square.
+const MOST_DECIMAL_BITS: u64 = 1024;
+
 /// One value as the file has it.
 #[derive(Clone, Copy)]
 pub(crate) enum Raw<'a> {
@@ -19,6 +24,8 @@ pub(crate) enum Raw<'a> {
     Large(u64),
     /// With the binary digits of the type that it was written in.
     Float(f64, u32),
+    /// The nearest float to a decimal that is no integer of 64 bits.
+    Inexact(f64),
     Text(&'a [u8]),
     /// A count of units, and the nanoseconds in one.
     Time(i64, i64),
@@ -51,6 +58,7 @@ impl<'a> Raw<'a> {
             Reading::Number if let Ok(x) = text.parse() => Self::Integer(x),
             Reading::Number if let Ok(x) = text.parse() => Self::Float(x, f64::MANTISSA_DIGITS),
             Reading::Number if let Ok(x) = text.to_lowercase().parse::<bool>() => Self::Integer(x.into()),
+            Reading::Time(_) => Self::Text(text.as_bytes()),
             _ => Self::spelled(text.as_bytes()),
         }
     }
@@ -77,13 +85,22 @@ pub fn key_of(text: &[u8]) -> i64 {
     }
 }
 
-/// A decimal with `scale` digits after the point. One with none is an integer, as many databases' ids are.
+/// A decimal with `scale` digits after the point. It is an integer if those are all 0, as in many databases' ids.
 pub(crate) fn decimal(digits: i128, scale: i32) -> Raw<'static> {
-    match (i64::try_from(digits), u64::try_from(digits)) {
-        (Ok(integer), _) if scale == 0 => Raw::Integer(integer),
-        (_, Ok(large)) if scale == 0 => Raw::Large(large),
-        _ => Raw::Float(digits as f64 / power_of_ten(scale), f64::MANTISSA_DIGITS),
+    let unit = u32::try_from(scale).ok().and_then(|scale| 10i128.checked_pow(scale));
+    let whole = unit.map_or((digits == 0).then_some(0), |unit| (digits % unit == 0).then(|| digits / unit));
+    let is_float = |x: i128| x.unsigned_abs() < 1 << f64::MANTISSA_DIGITS;
+    match (whole, unit) {
+        (Some(whole), _) if let Ok(x) = whole.try_into() => Raw::Integer(x),
+        (Some(whole), _) if let Ok(x) = whole.try_into() => Raw::Large(x),
+        // Only the division rounds.
+        (_, Some(unit)) if is_float(digits) && is_float(unit) => Raw::Inexact(digits as f64 / unit as f64),
+        _ => nearest_float(digits, scale),
     }
+}
+
+fn nearest_float(digits: impl std::fmt::Display, scale: i32) -> Raw<'static> {
+    Raw::Inexact(format!("{digits}e{}", -i64::from(scale)).parse().expect("it spells a float"))
 }
 
 /// A decimal whose digits are a big-endian integer in two's complement, of any length.
@@ -92,16 +109,18 @@ pub(crate) fn decimal_of_bytes(bytes: &[u8], scale: i32) -> Raw<'static> {
     let exact = bytes
         .iter()
         .try_fold(-i128::from(is_negative), |x, &byte| Some(x.checked_mul(256)? + i128::from(byte)));
-    let Some(digits) = exact else {
-        let digits = bytes.iter().fold(-f64::from(is_negative), |x, &byte| x * 256.0 + f64::from(byte));
-        return Raw::Float(digits / power_of_ten(scale), f64::MANTISSA_DIGITS);
+    if let Some(digits) = exact {
+        return decimal(digits, scale);
+    }
+    let digits = BigInt::from_signed_bytes_be(bytes);
+    let Some(places) = u8::try_from(scale).ok().filter(|_| digits.bits() <= MOST_DECIMAL_BITS) else {
+        return Raw::Inexact(f64::INFINITY);
     };
-    decimal(digits, scale)
-}
-
-/// By multiplication, since `powi` need not give the same bits on every machine.
-fn power_of_ten(exponent: i32) -> f64 {
-    (0..exponent.min(f64::MAX_10_EXP)).fold(1.0, |power, _| power * 10.0)
+    let unit = BigInt::from(10).pow(places.into());
+    match i128::try_from(&digits / &unit) {
+        Ok(whole) if whole * unit == digits => decimal(whole, 0),
+        _ => nearest_float(digits, scale),
+    }
 }
 
 pub(crate) fn push_default(bytes: &mut Vec<u8>, column: &Column) -> Result<(), String> {
@@ -115,6 +134,11 @@ pub(crate) fn push(bytes: &mut Vec<u8>, column: &Column, raw: Raw) -> Result<(),
     let raw = match (raw, column.reading) {
         (Raw::Integer(_) | Raw::Large(_), Reading::Number) => raw,
         (Raw::Float(..), Reading::Number) if matches!(column.dtype, DType::F32 | DType::F64) => raw,
+        (Raw::Inexact(x), Reading::Number)
+            if x.is_finite() && matches!(column.dtype, DType::F32 | DType::F64) =>
+        {
+            Raw::Float(x, f64::MANTISSA_DIGITS)
+        }
         (Raw::Text(text), Reading::Hashed(count)) => Raw::Integer((hash_of(text) % count) as i64),
         (Raw::Integer(x), Reading::Hashed(count)) => Raw::Integer((hash_of(&x.to_le_bytes()) % count) as i64),
         (Raw::Integer(_), Reading::Key) => raw,
@@ -131,6 +155,9 @@ pub(crate) fn push(bytes: &mut Vec<u8>, column: &Column, raw: Raw) -> Result<(),
         (Raw::Integer(x), DType::F64) => bytes.extend((x as f64).to_le_bytes()),
         (Raw::Large(x), DType::F32) => bytes.extend((x as f64 as f32).to_le_bytes()),
         (Raw::Large(x), DType::F64) => bytes.extend((x as f64).to_le_bytes()),
+        (Raw::Float(x, _), DType::F32) if x.is_finite() && (x as f32).is_infinite() => {
+            return Err(format!("holds {x:e}, which does not fit float32"));
+        }
         (Raw::Float(x, _), DType::F32) => bytes.extend((x as f32).to_le_bytes()),
         (Raw::Float(x, _), DType::F64) => bytes.extend(x.to_le_bytes()),
         (Raw::Integer(x), dtype) => return Err(format!("holds {x}, which does not fit {dtype}")),
@@ -149,6 +176,9 @@ fn integer(raw: Raw, column: &Column) -> Result<i64, String> {
         (_, Reading::Time(unit)) => return in_units(raw, unit),
         (Raw::Time(count, _), _) => Raw::Integer(count),
         (Raw::Instant(..), _) => Raw::Integer(in_units(raw, 1)?),
+        (Raw::Inexact(x), _) => {
+            return Err(format!("holds a decimal of about {x}, not an integer of 64 bits"));
+        }
         (Raw::Float(x, _), _) if x.fract() != 0.0 => {
             return Err(format!("holds a float, {x}, not an integer"));
         }
@@ -190,8 +220,7 @@ fn in_units(raw: Raw, unit: u64) -> Result<i64, String> {
             let text = String::from_utf8_lossy(text);
             let time = parse_time(&text)
                 .ok_or_else(|| format!("holds {text:.80}, which is no time like 2024-03-01 12:00:00"))?;
-            i128::from(time.and_utc().timestamp()) * 1_000_000_000
-                + i128::from(time.and_utc().timestamp_subsec_nanos())
+            i128::from(time.timestamp()) * 1_000_000_000 + i128::from(time.timestamp_subsec_nanos())
         }
         _ => return Err("holds a plain number, which has no unit of time; read it as int64".into()),
     };
@@ -202,9 +231,36 @@ fn in_units(raw: Raw, unit: u64) -> Result<i64, String> {
 }
 
 /// A date or a time as in ISO 8601, with a year of four digits. One with no zone is taken to be in UTC.
-fn parse_time(text: &str) -> Option<NaiveDateTime> {
-    text.find('-').filter(|&at| at == 4)?;
-    let zoned = text.parse::<DateTime<chrono::FixedOffset>>().map(|time| time.naive_utc());
-    let plain = zoned.or_else(|_| text.replacen(' ', "T", 1).parse());
-    plain.or_else(|_| text.parse::<NaiveDate>().map(|date| date.and_time(NaiveTime::MIN))).ok()
+fn parse_time(text: &str) -> Option<DateTime<FixedOffset>> {
+    let digits = text.bytes().take_while(u8::is_ascii_digit).count();
+    let date = match (digits, text.as_bytes().get(digits)) {
+        (4, Some(b'-')) => "%Y-%m-%d",
+        (8, _) => "%Y%m%d",
+        _ => return None,
+    };
+    text.parse().ok().or_else(|| parse_parts(text, date))
+}
+
+/// A date, and then perhaps a time of day and a zone, each in the first form that fits it.
+fn parse_parts(mut text: &str, date: &str) -> Option<DateTime<FixedOffset>> {
+    let mut parsed = Parsed::new();
+    let mut take = |forms: &[&str]| {
+        forms.iter().any(|form| {
+            let mut more = parsed.clone();
+            let outcome = parse_and_remainder(&mut more, text, StrftimeItems::new(form));
+            outcome.map(|rest| (parsed, text) = (more, rest)).is_ok()
+        })
+    };
+    take(&[date]).then_some(())?;
+    // A bare hour takes no zone, since `12-30` is more likely half past twelve.
+    if take(&["T%H:%M:%S%.f", " %H:%M:%S%.f", "T%H:%M", " %H:%M", "T%H%M%S%.f", "T%H%M"]) {
+        take(&[" %#z"]);
+    } else {
+        if !take(&["T%H"]) {
+            parsed.set_hour(0).ok()?;
+        }
+        parsed.set_minute(0).ok()?;
+    }
+    parsed.set_offset(parsed.offset().unwrap_or(0).into()).ok()?;
+    parsed.to_datetime().ok().filter(|_| text.trim().is_empty())
 }

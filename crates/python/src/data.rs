@@ -68,36 +68,30 @@ impl Files {
         Ok(serde_json::to_string(&found.map_err(os_error)?).expect("it is plain data"))
     }
 
-    /// See [`stepwise_data::sample`].
-    fn sample(
+    /// See [`stepwise_data::witnesses`].
+    fn witnesses(
         &self,
         py: Python<'_>,
         folder: String,
         names: Vec<String>,
         columns: &str,
-    ) -> PyResult<Vec<Vec<i64>>> {
+    ) -> PyResult<Vec<Vec<u64>>> {
         let (roots, columns) = (self.0.clone(), columns_in(columns)?);
-        let found = interruptibly(py, move || stepwise_data::sample(&roots, &folder, &names, columns))?;
-        Ok(found
-            .map_err(os_error)?
-            .into_iter()
-            .map(|it| it.into_iter().map(u64::cast_signed).collect())
-            .collect())
+        interruptibly(py, move || stepwise_data::witnesses(&roots, &folder, &names, columns))?
+            .map_err(os_error)
     }
 
-    /// See [`stepwise_data::find_sampled`].
-    fn find_sampled(
+    /// See [`stepwise_data::find_copy`].
+    fn find_copy(
         &self,
         py: Python<'_>,
         folder: String,
         names: Vec<String>,
         columns: &str,
-        samples: Vec<Vec<i64>>,
-    ) -> PyResult<Option<String>> {
+        samples: Vec<stepwise_data::Sample>,
+    ) -> PyResult<(Vec<u64>, Option<[usize; 2]>)> {
         let (roots, columns) = (self.0.clone(), columns_in(columns)?);
-        let samples =
-            samples.into_iter().map(|it| it.into_iter().map(i64::cast_unsigned).collect()).collect();
-        interruptibly(py, move || stepwise_data::find_sampled(&roots, &folder, &names, columns, samples))?
+        interruptibly(py, move || stepwise_data::find_copy(&roots, &folder, &names, columns, samples))?
             .map_err(os_error)
     }
 }

@@ -21,6 +21,7 @@ from stepwise._session import claims, evaluations, kinds, running, sources
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result
+from stepwise.data import origins
 from stepwise.errors import (
     Error,
     OutcomeUnknown,
@@ -94,7 +95,7 @@ class Variant:
         self._moved = [data.name for data in datasets if data.position.name in self.updated]
         pinned = sources.pinned(session, built)
         kinds.refuse_other_kinds(session, pinned)
-        self.handle, self.explanation = session._compile(pinned, placer)
+        self.handle, self.explanation = session._compile(origins.carry(session, pinned), placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
         session._notes.row_state.update(_row_state(built).intersection(built.declared))
         self.unchecked: Explanation | None = self.explanation

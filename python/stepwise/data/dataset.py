@@ -20,11 +20,13 @@ from stepwise._graph.variable import Variable
 from stepwise._ops.base import pure, spec
 from stepwise._ops.elementwise import where
 from stepwise._session import claims
-from stepwise.data import passes, predecessors
+from stepwise.data import heritage, passes
 from stepwise.data.columns import Bag, Column
-from stepwise.data.ledger import PAGE, Ledger, hash_of
-from stepwise.data.passes import Pass, Plan, Refusal
+from stepwise.data.ledger import hash_of
+from stepwise.data.origins import Origin
+from stepwise.data.passes import Plan, Refusal
 from stepwise.data.samples import Sampler
+from stepwise.data.state import Pass, State
 from stepwise.data.survey import Survey
 from stepwise.errors import InvalidRequest, KeyConflict, StepFailed
 
@@ -83,7 +85,7 @@ class Dataset:
         self._batch: dict[str, Tensor | Bag] | None = None
         self._lanes: int | None = None
         self._first_pages: list[Variable] = []
-        self._has_predecessors = False
+        self._model = heritage.Model(set(), set())
         self.rows: int = sum(file.rows for file in survey.files)
         """The examples in all the files."""
         self.steps_per_epoch = self._batches_in(self.rows)
@@ -232,9 +234,9 @@ class Dataset:
     ) -> None:
         """Takes the position to these files, if it was counted in others. The step's key has the `prefix`."""
 
-        def planner(wanted: passes.Wanted, state: passes.State) -> Plan | None:
-            if (inherited := self._inherited(session, state)) is not None:
-                return passes.after_warm_start(wanted, inherited, already_read)
+        def planner(wanted: passes.Wanted, state: State) -> Plan | None:
+            if self._options.only_new:
+                return passes.next_new_pass(wanted, state, self._heritage(session, state), already_read)
             return passes.next_pass(wanted, state, has_moved, already_read)
 
         plan, state = self._plan(session, planner)
@@ -246,31 +248,30 @@ class Dataset:
             warnings.warn(f"dataset {self.name!r} {plan.notice}", RuntimeWarning, stacklevel=1)
         self._follow(session, planner, prefix, is_due)
 
-    def _plan(
-        self, session: Session, planner: Callable[[passes.Wanted, passes.State], _T]
-    ) -> tuple[_T, passes.State]:
+    def _plan(self, session: Session, planner: Callable[[passes.Wanted, State], _T]) -> tuple[_T, State]:
         """What to do, and the state that this follows from. It changes nothing."""
         state = self._state(session)
         try:
-            for page in predecessors.first_pages(session, self.name) if self._has_predecessors else ():
-                passes.check_inherited(self._survey, page)
+            if any(it in self._graph._warm_starts for it in self._model.used):
+                for page, is_named in heritage.first_pages(session, self.name, self._model):
+                    passes.check_inherited(self._survey, page, is_named and state.is_new())
             return planner(self._wanted(), state), state
         except Refusal as refusal:
             raise InvalidRequest(f"{self!r} {refusal}") from None
 
-    def _state(self, session: Session) -> passes.State:
-        last, pages = self._last_pass(session), [session.read(self._page(0))]
-        pages += [session.read(self._page(number)) for number in range(1, Ledger.pages_in(pages[0]))]
-        return passes.State(int(session.read(self.position)), last, np.stack(pages))
+    def _state(self, session: Session) -> State:
+        last, first_page = self._last_pass(session), session.read(self._first_pages[0])
+        state = State(0, last, {"files0": first_page}).completed(session, self.name)
+        return state._replace(position=int(session.read(self.position)))
 
-    def _record(self, session: Session, plan: Plan | None, state: passes.State, key: str) -> None:
+    def _record(self, session: Session, plan: Plan | None, state: State, key: str) -> None:
         """Carries out a plan in one step, so that the ledger always agrees with the position."""
         if plan is None:
             return
         values: dict[str, Any] = {f"{self.name}/order": np.array(plan.this)}
-        for number, page in enumerate(plan.ledger.encode()):
-            if number >= len(state.pages) or (page != state.pages[number]).any():
-                values[self._page(number).name] = page
+        for part, page in plan.ledger.encode().items():
+            if part not in state.pages or (page != state.pages[part]).any():
+                values[self._page(part, len(page)).name] = page
         values |= {} if plan.position is None else {self.position.name: plan.position}
         values |= {} if plan.chosen is None else {f"{self.name}/chosen": plan.chosen}
         variables = self._graph.variables
@@ -292,14 +293,14 @@ class Dataset:
         finally:
             session._notes.passes_recorded += 1
 
-    def _is_at(self, state: passes.State) -> Tensor:
+    def _is_at(self, state: State) -> Tensor:
         order = self._graph.variables[f"{self.name}/order"]
         return (self.position == state.position) & (order == np.array(state.last)).all()
 
-    def _page(self, number: int, init: Any = 0) -> Variable:
-        name = f"{self.name}/files{number}"
+    def _page(self, part: str, length: int, init: Any = 0) -> Variable:
+        name = f"{self.name}/{part}"
         if name not in self._graph.variables:
-            self._outside_blocks(lambda: self._declare(name, PAGE, init))
+            self._outside_blocks(lambda: self._declare(name, length, init))
         return self._graph.variables[name]
 
     def _declare(self, name: str, length: int, init: Any) -> Variable:
@@ -311,15 +312,12 @@ class Dataset:
         """No step reads the ledger, but it must be made with the position, to say which files that is in."""
         if self._batch is not None and f"{self.name}/order" in built.native.read_variables():
             session.compile(self._first_pages)
-            starts = self._graph._warm_starts.checkpoints([it for it, _ in built.native.outline()[0]])
-            self._has_predecessors |= bool(starts)
-            for saved, is_whole in starts:
-                predecessors.copy(session, self._graph, self.name, saved, is_whole and self._options.only_new)
+            weights = {it for it, _ in built.native.outline()[0] if self._graph.variables[it].trainable}
+            trained = weights.intersection(built.native.updated_variables())
+            self._model = heritage.Model(self._model.used | weights, self._model.trained | trained)
 
-    def _inherited(self, session: Session, own: passes.State) -> passes.State | None:
-        """How far the model that this one starts from had come, if `only_new` is to go on from there."""
-        may_inherit = self._has_predecessors and self._options.only_new and own.is_new()
-        return predecessors.state(session, self.name) if may_inherit else None
+    def _heritage(self, session: Session, own: State) -> heritage.Heritage:
+        return heritage.review(session, self.name, own, self._model)
 
     def _is_alike(self, last: Pass) -> bool:
         """Whether the position was counted in these very files."""
@@ -330,7 +328,7 @@ class Dataset:
         last = self._last_pass(session)
         if last.order != self._pass().order:
             return False
-        is_unplanned = self._has_predecessors and self._inherited(session, self._state(session)) is not None
+        is_unplanned = self._options.only_new and not self._heritage(session, self._state(session)).is_plain()
         return is_unplanned or not self._is_alike(last)
 
     def _remaining(self, session: Session) -> int | None:
@@ -369,7 +367,11 @@ class Dataset:
         }
         first = passes.first_pass(self._wanted())
         position, *chosen = self._address(first)
-        self._first_pages = [self._page(number, page) for number, page in enumerate(first.ledger.encode())]
+        self._first_pages = [
+            self._page(part, len(page), page) for part, page in first.ledger.encode().items()
+        ]
+        # It is in every checkpoint of the dataset, so that a restore takes back a later warm start's.
+        self._first_pages.append(self._page("origin", len(Origin._fields)))
         with self._graph.place(), self._graph.after(self._advance):
             self._taken = pure("identity", position)
         lane = self._graph.constant(0, "int64") if self._lanes is None else replicas.replica_index()

@@ -1,6 +1,6 @@
 """What a workspace remembers of the files that it has read under one dataset's name.
 
-It is kept in the variables `NAME/files0`, `NAME/files1` and so on, and is written only by the step that takes
+It is in the variables `NAME/files0`, `NAME/files-1` and so on, and is written only by the step that takes
 the position to other files. How far the last files were read follows from the position, which commits with
 the weights.
 """
@@ -19,15 +19,15 @@ import numpy as np
 from stepwise.data.survey import File
 
 PAGE = 1024
-"""The int64 words in each of the variables. A file takes six, and its sample."""
-SAMPLE_WORDS = 16
-"""The most rows in a sample. The list of its columns has as much room."""
-_SAMPLE_WORDS_BY_FORMAT = {1: 0, 2: SAMPLE_WORDS}
-"""A ledger without samples has format 1."""
-_HEADER = 8
+"""The int64 words in the first of the variables. Each later one has twice as many as the one before."""
+_LARGEST_PAGE = 128 * PAGE
+"""They stop growing at this many. A file takes seven, and its sample."""
+_FORMAT, _HEADER = 3, 11
+_SAMPLE_WORDS_BY_OLD_FORMAT, _OLD_HEADER = {1: 0, 2: 16}, 8
+"""Release 0.3 wrote these, in pages of one size. Its samples cannot be compared with today's."""
 
 Sample = tuple[int, ...]
-"""A hash of each of a file's first rows, and then of its rarest."""
+"""The sum of the hashes of a file's rows or else 0, and then the hashes of its rarest."""
 
 
 def hash_of(value: Any) -> int:
@@ -48,6 +48,7 @@ class Entry(NamedTuple):
     """One file, mostly as hashes."""
 
     path: int
+    """It is 0 once another file has been read there."""
     footer: int
     """With the partitions in its path, which are part of its rows."""
     contents: int
@@ -83,42 +84,75 @@ class Ledger(NamedTuple):
     """False while it is as the variables were made, when nothing had been read."""
     sampled_columns: tuple[int, ...] = ()
     """The columns of the entries' samples, as a `Sampler` names them."""
+    is_partial: bool = False
+    """Whether the model had been trained on other files before the ledger began."""
+    followed: int = 0
+    """The token of the last `Origin` that it has taken into account."""
 
     @staticmethod
-    def pages_in(first_page: np.ndarray) -> int:
-        return -(-int(first_page[1]) // PAGE)
+    def page_lengths(first_page: np.ndarray) -> dict[str, int]:
+        """By the ends of their variables' names."""
+        lengths, left = {"files0": PAGE}, int(first_page[1]) - PAGE
+        while left > 0:
+            if first_page[0] == _FORMAT:
+                name, length = f"files-{len(lengths)}", min(PAGE << len(lengths), _LARGEST_PAGE)
+            else:
+                name, length = f"files{len(lengths)}", PAGE
+            lengths[name], left = length, left - length
+        return lengths
 
-    def encode(self) -> np.ndarray:
-        """A row for each page. The files come last, and new ones after old, so that few pages change."""
-        version = 2 if self.sampled_columns else 1
-        zeroes = (0,) * _SAMPLE_WORDS_BY_FORMAT[version]
-        columns = self.sampled_columns + zeroes[len(self.sampled_columns) :]
-        entries = (it[:-1] + it.sample + zeroes[len(it.sample) :] for it in self.entries)
-        body = [word for row in (*self.meanings.items(), columns, *entries) for word in row]
-        words = [version, _HEADER + len(body), *self[:4], len(self.meanings), self.is_planned, *body]
-        return np.array(words + [0] * (-len(words) % PAGE), np.int64).reshape(-1, PAGE)
+    def encode(self) -> dict[str, np.ndarray]:
+        """Its pages. The files come last, and new ones after old, so that few pages change."""
+        entries = ((*it[:-1], len(it.sample), *it.sample) for it in self.entries)
+        body = [word for row in (*self.meanings.items(), self.sampled_columns, *entries) for word in row]
+        header = [_FORMAT, _HEADER + len(body), *self[:4], len(self.meanings), self.is_planned]
+        words = np.array(
+            [*header, len(self.sampled_columns), self.is_partial, self.followed, *body], np.int64
+        )
+        lengths = self.page_lengths(words)
+        ends = np.cumsum(list(lengths.values()))
+        return dict(zip(lengths, np.split(np.pad(words, (0, ends[-1] - len(words))), ends[:-1]), strict=True))
 
     @staticmethod
-    def meanings_in(first_page: np.ndarray) -> dict[int, int]:
-        """Those of the first 508 columns."""
-        count = int(first_page[_HEADER - 2]) if first_page[0] in _SAMPLE_WORDS_BY_FORMAT else 0
-        return dict(first_page[_HEADER:].reshape(-1, 2)[:count].tolist())
+    def meanings_in(words: np.ndarray) -> dict[int, int]:
+        """As many as are in these first words. A page has room for 506."""
+        start = _header_length(words)
+        pairs = words[start : start + 2 * int(words[6])].tolist() if start else []
+        return dict(zip(pairs[::2], pairs[1::2], strict=False))
 
     @staticmethod
-    def decode(pages: np.ndarray) -> Ledger | None:
-        words = pages.ravel()
-        version, length, order, contents, layout, switch, count, is_planned = words[:_HEADER].tolist()
-        if (sampled := _SAMPLE_WORDS_BY_FORMAT.get(version)) is None:
+    def is_unplanned(first_page: np.ndarray) -> bool:
+        return bool(_header_length(first_page) and not first_page[7])
+
+    @staticmethod
+    def followed_in(first_page: np.ndarray) -> int:
+        return int(first_page[10]) if first_page[0] == _FORMAT else 0
+
+    @staticmethod
+    def decode(pages: dict[str, np.ndarray]) -> Ledger | None:
+        """None if there is no ledger, or a page has been dropped."""
+        header = _header_length(pages["files0"])
+        if not header or not pages.keys() >= (names := Ledger.page_lengths(pages["files0"]).keys()):
             return None
-        meanings, columns, entries = np.split(words[_HEADER:length], [2 * count, 2 * count + sampled])
-        fixed = len(Entry._fields) - 1
-        rows = [
-            Entry._make([*row[:fixed], tuple(filter(None, row[fixed:]))])
-            for row in entries.reshape(-1, fixed + sampled).tolist()
-        ]
-        kinds = dict(meanings.reshape(-1, 2).tolist())
-        sampled_columns = tuple(filter(None, columns.tolist()))
-        return Ledger(order, contents, layout, switch, kinds, rows, bool(is_planned), sampled_columns)
+        array = np.concatenate([pages[it] for it in names])
+        words = array.tolist()
+        version, length, order, contents, layout, switch, count, is_planned = words[:_OLD_HEADER]
+        sampled, is_partial, followed = words[_OLD_HEADER:header] or (0, 0, 0)
+        unused, fixed = _SAMPLE_WORDS_BY_OLD_FORMAT.get(version, 0), len(Entry._fields) - 1
+        at, entries = header + 2 * count, []
+        columns, at = tuple(words[at : at + sampled]), at + sampled + unused
+        while at < length:
+            end = at + fixed + (1 + words[at + fixed] if version == _FORMAT else 0)
+            entries.append(Entry._make([*words[at : at + fixed], tuple(words[at + fixed + 1 : end])]))
+            at = end + unused
+        rest = bool(is_planned), columns, bool(is_partial), followed
+        return Ledger(order, contents, layout, switch, Ledger.meanings_in(array), entries, *rest)
+
+
+def _header_length(first_page: np.ndarray) -> int:
+    """0 if the page is of no ledger."""
+    version = int(first_page[0])
+    return _HEADER if version == _FORMAT else _OLD_HEADER if version in _SAMPLE_WORDS_BY_OLD_FORMAT else 0
 
 
 def kind_in(meanings: dict[int, int], column: tuple[str, str]) -> str | None:
@@ -145,7 +179,8 @@ def match(known: list[Entry], wanted: list[Entry], are_small: list[bool]) -> lis
                 found[at] = same.popleft()
                 taken.add(found[at])
 
-    pair(0, 2, range(len(wanted)))
+    pair(0, 3, range(len(wanted)))
     pair(1, 3, range(len(wanted)))
+    pair(0, 2, range(len(wanted)))
     pair(1, 2, (at for at, is_small in enumerate(are_small) if not is_small))
     return found

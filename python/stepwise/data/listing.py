@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import fnmatch
 import os
 import posixpath
@@ -15,10 +16,13 @@ from stepwise.data import tables
 
 _ALL = 2**62
 _THREADS = 16
-_URL = re.compile(r"(s3://[^/?]+)([^?]*)(\?.*)?", re.DOTALL)
+_URL = re.compile(r"(s3://[^/?]+)(.*?)(\?[A-Za-z_][\w.-]{3,}=.*)?", re.DOTALL)
+"""A `?` begins the query if the name of a setting follows it. Any other is a wildcard."""
 _WILDCARD = re.compile(r"[*?\[]")
 _LEFTOVER = re.compile(r"(\.(bak|old|orig|tmp|temp|part|partial|inprogress|_COPYING_|swp)|~)$")
 """How the name ends of a backup, or of a file that is still being written."""
+_WORDY_PARTITION = re.compile(r".*=(?![\d%:TZA_+ .-]+(\.\w+|~)$).*")
+"""A partition whose value is no number or date, so that such an ending may be a part of it."""
 
 
 class BadFiles(Exception):
@@ -37,7 +41,7 @@ class Listing(NamedTuple):
     """The address of everything in the folders that were listed, whether or not it is wanted."""
 
 
-def find(location: Any) -> Listing:
+def find(location: Any, are_plain: bool) -> Listing:
     """The files of a path, a URL or a pattern, or of several. Raises `OSError` or `BadFiles`."""
     is_single = isinstance(location, str | bytes | os.PathLike) or not isinstance(location, Iterable)
     parts = [_split(it) for it in ([location] if is_single else location)]
@@ -57,13 +61,32 @@ def find(location: Any) -> Listing:
             found = list(pool.map(lambda path: _expand(reader, bucket, path), paths))
     files = {path for it in found for path in it.files}
     listed = {path for it in found for path in it.listed}
-    if table := tables.find(reader, bucket, files, listed, {it.folder for it in found if it.listed}):
+    if table := tables.find(
+        reader, bucket, files, listed, {it.folder for it in found if it.listed}, are_plain
+    ):
         raise BadFiles(table)
     folder = posixpath.commonpath([it.folder or "/" for it in found]).rstrip("/")
+    files = files if bucket else _without_aliases(folder, files)
     _core.Files.remember([bucket + folder + query] if bucket else [])
     named = {path[len(folder) + 1 :] for it in found if not it.listed for path in it.files}
     names, present = sorted(path[len(folder) + 1 :] for path in files), (bucket + it for it in listed)
     return Listing(reader, bucket + folder, names, named, frozenset(present))
+
+
+def _without_aliases(folder: str, files: set[str]) -> set[str]:
+    """One path for each file that links give several: its own, or else that with the most partitions."""
+    paths, real_folder = collections.defaultdict(list), os.path.realpath(folder or "/").rstrip("/")
+    for path in sorted(files):
+        paths[os.path.realpath(path)].append(path)
+    chosen = set()
+    for real, aliases in paths.items():
+        own = folder + real.removeprefix(real_folder)
+        best = own if own in aliases else max(aliases, key=lambda it: it.count("="))
+        for other in () if best == own else aliases:
+            if not {it for it in other.split("/")[:-1] if "=" in it}.issubset(best.split("/")):
+                raise BadFiles(f"{best} and {other} are one file, in different partitions. Leave one out")
+        chosen.add(best)
+    return chosen
 
 
 def _split(location: Any) -> tuple[str, str, str]:
@@ -97,22 +120,40 @@ def _expand(reader: _core.Files, bucket: str, path: str) -> _Expanded:
             raise
         names = []
     # A name that exists is taken as it is, whatever signs are in it.
-    if names == [] and wildcard:
+    if (
+        names == []
+        and wildcard
+        and not (bucket and tables.is_readable(reader, *posixpath.split(bucket + path)))
+    ):
         folder = path[: wildcard.start()].rpartition("/")[0]
         pattern, names = path[len(folder) + 1 :].split("/"), reader.list(bucket + folder or "/", _ALL) or []
     elif names is None or (names == [] and bucket and path):
         return _Expanded(posixpath.dirname(path).rstrip("/"), [path], [])
-    files = [name for name in names if _is_data(name) and _matches(name.split("/"), pattern)]
+    if bucket:
+        # An empty object stands for a folder if anything is in it. Otherwise it may be a failed upload.
+        parents = {name[: it.end()] for name in names for it in re.finditer("/(?=.)", name)}
+        names = [it[:-1] if it.endswith(".parquet/") and it not in parents else it for it in names]
+    files = [
+        it for it in names if _matches(it.split("/"), pattern) and _is_data(bucket + folder, it, pattern)
+    ]
     if not files:
         raise BadFiles(f"{bucket}{path}: " + ("no files match it" if pattern else "there are no files in it"))
     return _Expanded(folder, [f"{folder}/{it}" for it in files], [f"{folder}/{it}" for it in names])
 
 
-def _is_data(name: str) -> bool:
+def _is_data(root: str, name: str, pattern: list[str]) -> bool:
     """Writers give what is not data names like `_SUCCESS` or `.part.crc`, but `_hour=3` is a partition."""
     *folders, own = name.split("/")
     is_hidden = any(it.startswith(".") or (it.startswith("_") and "=" not in it) for it in folders)
-    return not (is_hidden or own[:1] in ("", "_", ".") or _LEFTOVER.search(own))
+    if is_hidden or own[:1] in ("", "_", ".") or _LEFTOVER.search(own):
+        return False
+    leftovers = [it for it in folders if _LEFTOVER.search(it) and it not in pattern]
+    if leftovers and all(map(_WORDY_PARTITION.fullmatch, leftovers)):
+        raise BadFiles(
+            f"{root}/{name}: {leftovers[0]} may be a partition, or a backup of one. To read it, give a list "
+            "of folders that has it. To leave it out, begin its name with a dot"
+        )
+    return not leftovers
 
 
 def _matches(parts: list[str], pattern: list[str]) -> bool:

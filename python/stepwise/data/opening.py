@@ -31,6 +31,7 @@ def parquet(
     files_expire: bool = False,
     compare_times: bool = True,
     compare_data: bool = True,
+    plain_files: bool = False,
 ) -> Dataset:
     """The examples in some Parquet files. Only their footers are read here; the tasks read the rest.
 
@@ -57,6 +58,8 @@ def parquet(
             each machine has its own copy. Sizes and footers are always compared.
         compare_data: A large file that has an earlier one's footer and another time or ETag may hold other
             data, so it is refused until you call `resume` or `restart`. With False it is taken for a copy.
+        plain_files: Says that the files are in no table with a log, where their names suggest one or their
+            bucket hides the place where the log would be.
     """
     operation = f"dataset {name!r}"
     if not isinstance(columns, Mapping) or not columns or not all(isinstance(key, str) for key in columns):
@@ -76,7 +79,7 @@ def parquet(
     options = Options(epochs, bool(only_new), bool(compare_times), bool(compare_data), bool(files_expire))
     wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}
     try:
-        found = survey.take(location, wanted, sequence.is_by_time)
+        found = survey.take(location, wanted, sequence.is_by_time, bool(plain_files))
         for other in (data for data in graph._datasets if data.name != name):
             survey.compare(found, other._survey, other.name)
     except (OSError, BadFiles) as error:

@@ -12,8 +12,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from stepwise.data.heritage import Heritage
 from stepwise.data.ledger import Entry, Ledger, Status, hash_of, kind_in, match
 from stepwise.data.samples import Sampler
+from stepwise.data.state import Pass, State
 from stepwise.data.survey import File, Survey, is_mendable, mismatch
 
 MOST_CHOSEN_FILES = 65_536
@@ -36,17 +38,6 @@ class Refusal(Exception):
     """The files cannot be read on from where the workspace is. Its text follows the dataset's name."""
 
 
-class Pass(NamedTuple):
-    """What a position was counted in. The variable `NAME/order` holds these three numbers."""
-
-    order: int
-    """A hash of all that decides which examples a position stands for. The files may move, or be copied."""
-    contents: int
-    """See `contents_of`."""
-    steps: int
-    """The batches in all epochs, or -1 if they never end."""
-
-
 class Wanted(NamedTuple):
     """A dataset as the program has made it."""
 
@@ -59,19 +50,6 @@ class Wanted(NamedTuple):
     files_expire: bool
     compare_data: bool
     sampler: Sampler
-
-
-class State(NamedTuple):
-    """The same dataset's variables in the workspace."""
-
-    position: int
-    last: Pass
-    pages: np.ndarray
-
-    def is_new(self) -> bool:
-        """Whether the variables are as they were made."""
-        ledger = Ledger.decode(self.pages)
-        return not self.position and ledger is not None and not ledger.is_planned
 
 
 class Plan(NamedTuple):
@@ -117,6 +95,9 @@ class _Past:
         self.entries = [Entry.of(wanted.survey.folder, file, Status.FIRST) for file in self.files]
         ledger = None if state is None else Ledger.decode(state.pages)
         self.ledger = ledger if ledger and state and ledger[:2] == state.last[:2] else None
+        has_read = state is not None and (bool(state.position) or is_old(state.last))
+        self.is_partial = self.ledger.is_partial if self.ledger else has_read
+        """Whether other files than the known ones may have been read."""
         self.known: list[Entry] = []
         """Those of a pass that is under way are `FIRST`."""
         self.position = 0
@@ -144,12 +125,30 @@ class _Past:
     def count_as_read(self, positions: Collection[int]) -> None:
         """Takes these wanted files for finished, and for all that is left of the missing ones."""
         if self._wanted.only_new:
-            self._gone = self._missing
-        for at in positions:
+            self._gone, self.is_partial = self._missing, False
+        begun = set(self.among(Status.FIRST))
+        # Rule: a position belongs to one order of one set of files, so no file leaves a pass that goes on.
+        if (taken := begun.intersection(positions)) and taken != begun:
+            raise Refusal(
+                f"cannot count {self.files[min(taken)].name} as read, since the pass that is under way has "
+                f"{len(begun) - len(taken)} other file(s) in one order with it, such as "
+                f"{self.files[min(begun - taken)].name}. Restore a checkpoint from before the pass, and "
+                "then leave it out; or read on, with a default for a column that has nulls; or name all "
+                "the files of the pass, which gives up their other rows"
+            )
+        for at in (at for at in positions if self.files[at].rows):
             if (index := self.found[at]) is None:
                 index = self.found[at] = len(self.known)
                 self.known.append(self.entries[at])
             self.known[index] = self.known[index]._replace(status=Status.FINISHED)
+
+    def progress(self) -> list[tuple[int, int] | None]:
+        """How far each wanted file has been read."""
+        known = (None if index is None else self.known[index] for index in self.found)
+        return [
+            (it.status, self.position * (it.status == Status.FIRST)) if it and it.rows else None
+            for it in known
+        ]
 
     def new(self) -> list[int]:
         """The wanted files that have rows, and are not known."""
@@ -182,41 +181,55 @@ class _Past:
                 "or left out, and never merged into others, pass files_expire=True to `sw.data.parquet`"
             )
 
-    def refuse_repacked(self) -> None:
-        """Refuses new files that hold the sampled rows of known ones.
-
-        They are searched only if a known file has gone, or if one of them begins with a sampled row.
-        """
-        sampler, new, samples = (
-            self._wanted.sampler,
-            self.new(),
-            [it.sample for it in self.known if it.sample],
-        )
-        columns = self.ledger.sampled_columns if self.ledger else ()
-        if not (self._wanted.only_new and new and samples and sampler.choose_columns(columns) == columns):
-            return
-        first_rows = {row for sample in sampler.sample(columns, new) for row in sample}
-        is_suspect = self._missing or not all(map(first_rows.isdisjoint, samples))
-        if is_suspect and (name := sampler.find(columns, new, samples)):
+    def refuse_copies(self) -> None:
+        """Refuses new files that hold the rows of known ones, or of each other."""
+        sampler, new, columns = self._wanted.sampler, self.new(), self._sampled_columns()
+        known = [it for it in self._sampled(self.known, columns) if it.sample]
+        copy = sampler.find_copy(columns, new, [it.sample for it in known]) if new else None
+        # However few or alike its rows are, a file is a copy if it has another's footer too.
+        seen = {(it.footer, it.sample[1:]): (len(new) + index, it) for index, it in enumerate(known)}
+        for index, (at, sample) in enumerate(zip(new, sampler.sample(columns, new), strict=True)):
+            own = self.entries[at]._replace(sample=sample)
+            first, other = seen.setdefault((own.footer, sample[1:]), (index, own))
+            is_large = self.files[at].digest is None
+            if first != index and (
+                other.sample[0] in (0, sample[0]) if is_large else other.contents == own.contents
+            ):
+                copy = copy or (index, first)
+        if copy and copy[1] < len(new):
             raise Refusal(
-                f"has new files such as {name} with rows of a file that has been read, as after a "
-                f"compaction. {_SAY_WHAT_WAS_READ}"
+                f"has new files with the same rows, such as {self.files[new[copy[0]]].name} and "
+                f"{self.files[new[copy[1]]].name}, as during a compaction. Leave one out, or call its "
+                "resume(session) if both are to be trained on"
+            )
+        if copy:
+            raise Refusal(
+                f"has new files such as {self.files[new[copy[0]]].name} with rows of a file that has been "
+                f"read, as after a compaction. {_SAY_WHAT_WAS_READ}"
             )
 
     def with_samples(self, ledger: Ledger) -> Ledger:
         """The ledger with a sample of each wanted file in it."""
-        sampler = self._wanted.sampler
-        columns = sampler.choose_columns(ledger.sampled_columns)
-        entries = [
-            it if columns == ledger.sampled_columns else it._replace(sample=()) for it in ledger.entries
-        ]
-        wanted = {entry[:3]: at for at, entry in enumerate(self.entries) if entry.rows}
+        columns = self._sampled_columns()
+        return ledger._replace(entries=self._sampled(ledger.entries, columns), sampled_columns=columns)
+
+    def _sampled_columns(self) -> tuple[int, ...]:
+        return self._wanted.sampler.choose_columns(self.ledger.sampled_columns if self.ledger else ())
+
+    def _sampled(self, entries: list[Entry], columns: tuple[int, ...]) -> list[Entry]:
+        is_alike = self.ledger is not None and columns == self.ledger.sampled_columns
+        entries = [it if is_alike else it._replace(sample=()) for it in entries]
+        wanted = {entry[:3]: at for at, entry in enumerate(self.entries)}
+        wanted |= {self.known[index][:3]: at for at, index in enumerate(self.found) if index is not None}
         lacking = {
-            index: wanted[it[:3]] for index, it in enumerate(entries) if not it.sample and it[:3] in wanted
+            index: wanted[it[:3]]
+            for index, it in enumerate(entries)
+            if it.rows and not it.sample[1:] and it[:3] in wanted
         }
-        for index, sample in zip(lacking, sampler.sample(columns, list(lacking.values())), strict=True):
+        samples = self._wanted.sampler.sample(columns, list(lacking.values()))
+        for index, sample in zip(lacking, samples, strict=True):
             entries[index] = entries[index]._replace(sample=sample)
-        return ledger._replace(entries=entries, sampled_columns=columns)
+        return entries
 
     def _settle(self, ledger: Ledger, position: int, end: float) -> None:
         switch = end if ledger.switch < 0 else ledger.switch
@@ -257,15 +270,20 @@ class _Past:
         others = [
             entry._replace(
                 status=Status.LEFT if entry.status == Status.FIRST else entry.status,
-                folder=0 if index in self._gone else entry.folder,
+                # One that has been written over may have been moved away first, and may come back.
+                path=0 if entry.path in paths else entry.path,
+                folder=0 if index in self._gone or entry.path in paths else entry.folder,
             )
             for index, entry in enumerate(self.known)
-            if entry.rows and index not in replaced and entry.path not in paths
+            if entry.rows and index not in replaced
         ]
         samples = [() if index is None else self.known[index].sample for index in self.found]
         own = [self.entries[at]._replace(status=statuses[at], sample=samples[at]) for at in sorted(statuses)]
         ledger = Ledger(*self._wanted.this[:2], self._wanted.layout, switch, self.meanings(), others + own)
-        return ledger._replace(sampled_columns=self.ledger.sampled_columns if self.ledger else ())
+        last = self.ledger or ledger
+        return ledger._replace(
+            sampled_columns=last.sampled_columns, is_partial=self.is_partial, followed=last.followed
+        )
 
     def meanings(self) -> dict[int, int]:
         """Those of the ledger, with those of the wanted columns."""
@@ -295,12 +313,12 @@ def afresh(wanted: Wanted, state: State, position: int) -> Plan:
     return _Past(wanted, state).whole(position)
 
 
-def check_inherited(survey: Survey, first_page: np.ndarray) -> None:
-    """Refuses ids or times that the source of a warm start had otherwise. The page is of its ledger."""
+def check_inherited(survey: Survey, first_page: np.ndarray, is_same_dataset: bool) -> None:
+    """Refuses columns that meant something else to the source of a warm start. The page is of its ledger."""
     meanings = Ledger.meanings_in(first_page)
     for (source, role), (kind, is_stated) in survey.meanings.items():
         before = kind_in(meanings, (source, role)) or kind
-        if not is_stated and is_mendable(role, before, kind):
+        if not is_stated and before != kind and (is_same_dataset or is_mendable(role, before, kind)):
             why = mismatch(source, role, (before, "the files before"), (kind, "these"))
             raise Refusal(f"does not suit the model that this one starts from: {why}")
 
@@ -310,12 +328,50 @@ def has_finished(wanted: Wanted, state: State) -> bool:
     return len(past.among(Status.FINISHED)) == sum(file.rows > 0 for file in past.files)
 
 
-def after_warm_start(wanted: Wanted, inherited: State, already_read: Collection[int] | None) -> Plan:
-    """The first pass with `only_new` of a model that starts from one whose dataset was in that state."""
-    past, is_vouched = _Past(wanted, inherited), already_read is not None
-    if past.ledger is None and inherited.position and not is_vouched:
+def next_new_pass(
+    wanted: Wanted, state: State, heritage: Heritage, already_read: Collection[int] | None
+) -> Plan | None:
+    """Like `next_pass`, for `only_new`."""
+    past, is_vouched = _Past(wanted, heritage.state or state), already_read is not None
+    if not is_vouched:
+        _refuse_doubtful(wanted, past, heritage)
+    is_under_way = state.last[:2] == wanted.this[:2] and state.position < state.last.steps
+    if is_under_way and not (already_read or heritage.state):
+        if past.ledger is None:
+            return None
+        ledger = past.ledger._replace(meanings=past.meanings(), is_planned=True)
+        # The variables are made without samples, since a graph cannot know that they will be new.
+        if not ledger.sampled_columns:
+            if not is_vouched:
+                past.refuse_copies()
+            ledger = past.with_samples(ledger)
+        plan = Plan(None, state.last, ledger._replace(followed=heritage.token or ledger.followed))
+        return None if plan.ledger == past.ledger else plan
+    if past.is_partial and past.new() and not is_vouched:
         raise Refusal(f"{_UNRECORDED}. {_SAY_WHAT_WAS_READ}")
-    return _next_new_files(wanted, _reviewed(past, already_read), is_vouched)
+    plan = _next_new_files(wanted, _reviewed(past, already_read), is_vouched)
+    return plan._replace(ledger=plan.ledger._replace(followed=heritage.token or plan.ledger.followed))
+
+
+def _refuse_doubtful(wanted: Wanted, past: _Past, heritage: Heritage) -> None:
+    """Refuses to go by a record that may not be that of all the model's weights."""
+    if heritage.is_unknown:
+        raise Refusal(f"trains weights that came with no whole record of their files. {_SAY_WHAT_WAS_READ}")
+    own = past.progress()
+    for state in heritage.renamed:
+        for at in (at for at in _Past(wanted, state).among(*Status) if own[at] is None):
+            raise Refusal(
+                f"has files such as {past.files[at].name} that its model's source has read under another "
+                f"dataset's name. {_SAY_WHAT_WAS_READ}"
+            )
+    others = _Past(wanted, heritage.rival).progress() if heritage.rival or heritage.is_cold else own
+    for at in (at for at, it in enumerate(others) if it != own[at]):
+        raise Refusal(
+            "trains weights that were made apart from its record of files, and have had "
+            f"{'less' if own[at] else 'more'} of {past.files[at].name} than that says. To go by its record, "
+            "call its resume(session), with already_read=[PATTERN, ...] for any other files to pass over. To "
+            "read all the files, give it another name"
+        )
 
 
 def _reviewed(past: _Past, already_read: Collection[int] | None) -> _Past:
@@ -333,7 +389,7 @@ def _next_new_files(wanted: Wanted, past: _Past, is_vouched: bool) -> Plan:
     plan = _new_files(wanted, past, is_vouched)
     if not is_vouched:
         past.refuse_replaced()
-        past.refuse_repacked()
+        past.refuse_copies()
     if not plan.this.steps and not is_vouched:
         raise Refusal(
             "has no new files, or too few rows in them for a batch, so there is nothing to train on"
@@ -353,29 +409,21 @@ def next_pass(
     is_vouched = already_read is not None
     last, this, position = state.last, wanted.this, state.position
     alike, is_same_order = is_alike(last, this, wanted.compare_data), last.order == this.order
-    if not wanted.only_new and alike and not is_same_order:
+    if alike and not is_same_order:
         # In another order of the same files, steps fail and say why.
         return None
     past = _Past(wanted, state)
-    is_under_way = last[:2] == this[:2] and (position < last.steps if wanted.only_new else last == this)
-    if is_under_way and not already_read:
+    if last == this:
         if past.ledger is None:
             return None
         ledger = past.ledger._replace(meanings=past.meanings())
-        # The variables are made without samples, since a graph cannot know that they will be new.
-        ledger = past.with_samples(ledger) if wanted.only_new and not ledger.sampled_columns else ledger
         return None if ledger == past.ledger else Plan(None, last, ledger)
     if past.ledger is None and position and not is_vouched:
-        if wanted.only_new or not is_same_order:
-            advice = (
-                _SAY_WHAT_WAS_READ if wanted.only_new else "If these are all new, call its restart(session)"
-            )
-            raise Refusal(f"{_UNRECORDED}. {advice}")
+        if not is_same_order:
+            raise Refusal(f"{_UNRECORDED}. If these are all new, call its restart(session)")
         if has_moved or not alike:
             raise Refusal(f"has the footers of the files that were read last, but other times. {_SAY_WHICH}")
     _reviewed(past, already_read)
-    if wanted.only_new:
-        return _next_new_files(wanted, past, is_vouched)
     read = past.among(*Status)
     is_all_read = len(read) == sum(file.rows > 0 for file in past.files)
     if is_same_order and (alike or (position and (is_all_read or past.ledger is None))):

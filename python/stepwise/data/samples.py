@@ -2,24 +2,21 @@
 
 from __future__ import annotations
 
-import itertools
+import contextlib
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from stepwise.data.columns import Column
 from stepwise.data.ledger import Sample, hash_of
 from stepwise.data.survey import Survey
+from stepwise.errors import StepFailed, Unavailable
 
-_MOST_COLUMNS = 8
-"""The most columns of a dataset that are sampled."""
 _TELLING_BYTES = 3
 """A column that takes this many bytes a row, compressed, is taken to tell most rows apart."""
-_SMALL_BYTES, _SHARE = 64 << 10, 1 / 16
-"""The other sampled columns take at most so many bytes of the largest file together, or so much of it."""
 
 
 class Sampler:
-    """Reads a few columns of a dataset's files. Columns are named by a hash of how the dataset reads them."""
+    """Reads a dataset's files for their samples. Columns are named by a hash of how they are read."""
 
     def __init__(self, survey: Survey, columns: Mapping[str, Column]) -> None:
         self._survey = survey
@@ -27,33 +24,54 @@ class Sampler:
         self._columns = {hash_of(it): it for it in encoded}
         self._bytes = dict(zip(map(hash_of, encoded), survey.column_bytes, strict=False))
         self._samples: dict[tuple[Sequence[int], int], Sample] = {}
-        self._holders: dict[object, str | None] = {}
+        self._copies: dict[object, Sequence[int] | None] = {}
 
     def choose_columns(self, before: Sequence[int]) -> tuple[int, ...]:
-        """Those that were sampled before if all are still read, or else one that tells and the smallest."""
+        """Those that were sampled before if all are still read, or else all, the best to search first."""
         if before and all(it in self._columns for it in before):
             return tuple(before)
-        by_size = sorted(self._bytes, key=self._bytes.__getitem__)
         telling = _TELLING_BYTES * max(file.rows for file in self._survey.files)
-        first = next((it for it in by_size if self._bytes[it] >= telling), by_size[-1])
-        by_size.remove(first)
-        budget = max(_SMALL_BYTES, _SHARE * sum(self._bytes.values()))
-        count = sum(total <= budget for total in itertools.accumulate(map(self._bytes.__getitem__, by_size)))
-        return (first, *by_size[:count])[:_MOST_COLUMNS]
+        sizes = self._bytes
+        return tuple(sorted(sizes, key=lambda it: (sizes[it] < telling, abs(sizes[it] - telling))))
 
     def sample(self, columns: tuple[int, ...], files: Sequence[int]) -> list[Sample]:
-        """The samples of the files at these positions."""
+        """The samples of the files at these positions. Only those that have been searched have their sums."""
         if unread := [at for at in files if (columns, at) not in self._samples]:
-            found = self._survey.reader.sample(*self._request(columns, unread))
-            self._samples |= {(columns, at): tuple(it) for at, it in zip(unread, found, strict=True)}
+            with _as_a_step_would():
+                found = self._survey.reader.witnesses(*self._request(columns, unread))
+            self._samples |= {(columns, at): _signed([0, *it]) for at, it in zip(unread, found, strict=True)}
         return [self._samples[columns, at] for at in files]
 
-    def find(self, columns: tuple[int, ...], files: Sequence[int], samples: Sequence[Sample]) -> str | None:
-        """The name of one of these files that holds a sample's rows."""
-        if (key := (columns, *files, *samples)) not in self._holders:
-            self._holders[key] = self._survey.reader.find_sampled(*self._request(columns, files), samples)
-        return self._holders[key]
+    def find_copy(
+        self, columns: tuple[int, ...], files: Sequence[int], known: Sequence[Sample]
+    ) -> Sequence[int] | None:
+        """The index of one of these files, and that of another or of a later sample whose rows it holds."""
+        if (key := (columns, *files, *known)) not in self._copies:
+            own = self.sample(columns, files)
+            samples = [(it[0] % 2**64, [word % 2**64 for word in it[1:]]) for it in (*own, *known)]
+            with _as_a_step_would():
+                sums, self._copies[key] = self._survey.reader.find_copy(
+                    *self._request(columns, files), samples
+                )
+            for at, total, sample in zip(files, _signed(sums), own, strict=True):
+                self._samples[columns, at] = (total, *sample[1:])
+        return self._copies[key]
 
     def _request(self, columns: Sequence[int], files: Sequence[int]) -> tuple[str, list[str], str]:
         names = [self._survey.files[at].name for at in files]
         return self._survey.folder, names, json.dumps([self._columns[it] for it in columns])
+
+
+@contextlib.contextmanager
+def _as_a_step_would() -> Iterator[None]:
+    """Raises what a step does that cannot read a file, so that `sw.fit` waits out an outage."""
+    try:
+        yield
+    except TimeoutError as error:
+        raise Unavailable(str(error)) from None
+    except OSError as error:
+        raise StepFailed(str(error), "read_batch") from None
+
+
+def _signed(words: Iterable[int]) -> Sample:
+    return tuple(it - (it >> 63 << 64) for it in words)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -12,15 +13,20 @@ from stepwise.data import listing
 from stepwise.data.columns import Column
 from stepwise.data.listing import BadFiles
 
-_OTHER_DATA = re.compile(
-    r"(\.(csv|tsv|jsonl|ndjson|orc|avro|arrow|feather|tfrecords?|parq|pq|gz|gzip|bz2|zst|snappy|deflate)"
-    r"|(^|/)(\d+_\d+|part-[^./]*)|(^|/)part-[^/]*\.json)$",
+_NOTE = re.compile(
+    r"(^|/)(readme|licen[sc]e|copying|notice|notes|changelog|citation|success|version|\w*sums)(\.(txt|json|cff))?$"
+    r"|(manifest|schema|metadata|_info|config)(\.(txt|json|xml))?$|(^|/)(thumbs\.db|desktop\.ini|events\.out\.tfevents\..*)$"
+    r"|\.(md|rst|pdf|html|png|jpe?g|svg|py|ipynb|sh|sql|ya?ml|toml|avsc|crc|md5|sha\d+|sig|asc|done|lock|safetensors)$",
     re.IGNORECASE,
 )
-"""The names of files that hold rows. Any other file that is not Parquet is a note, such as a README."""
+"""The names of files that are known to hold no rows."""
+_ENDING = re.compile(r"\.[^./]*(\.(gz|bz2|zst|lz4|xz|zip))?$", re.IGNORECASE)
+_WHOLE_FLOAT = re.compile(r"-?(0|[1-9]\d*)\.0+|-?[1-9](\.\d+)?(e\+|(?<=\.\d)E|(?<=\d\d)E)\d\d?")
+_SPELLINGS = {"10": "ids spelled like 10", "10.0": "ids spelled like 10.0"}
+_SPELLINGS |= {it: f"booleans spelled like {it}" for it in ("true", "True", "TRUE")}
 _UNITS = {"D": "dates", "ms": "times in ms", "us": "times in us", "ns": "times in ns"}
 _KINDS = {"number": "numbers", "text": "text", "uuid": "binary UUIDs", "key": "numbers or text"}
-_KINDS |= {f"{unit} span": f"durations in {unit}" for unit in ("s", "ms", "us", "ns")}
+_KINDS |= {f"{unit} span": f"durations in {unit}" for unit in ("s", "ms", "us", "ns")} | _SPELLINGS
 
 
 class File(NamedTuple):
@@ -46,7 +52,7 @@ class Survey(NamedTuple):
     folder: str
     files: list[File]
     meanings: dict[tuple[str, str], Meaning]
-    """By the column's name and its role, which is `hashed`, `key` or `number`."""
+    """By the column's name and its role, which is `hashed`, `key`, `number` or an id's `spelling`."""
     present: frozenset[str]
     reader: _core.Files
     """These two are as in a `Listing`."""
@@ -54,17 +60,19 @@ class Survey(NamedTuple):
     """What each column takes in the file with the most rows."""
 
 
-def take(location: Any, columns: Mapping[str, Column], is_by_time: bool) -> Survey:
+def take(location: Any, columns: Mapping[str, Column], is_by_time: bool, are_plain: bool) -> Survey:
     """Reads the footers. Raises `OSError` or `BadFiles`."""
-    reader, folder, names, named, present = listing.find(location)
+    reader, folder, names, named, present = listing.find(location, are_plain)
     names = sorted(names, key=_naturally) if is_by_time else names
     wanted = json.dumps([kind._encode(name) for name, kind in columns.items()])
     found = dict(zip(names, json.loads(reader.survey(folder, names, wanted)), strict=True))
     for name in (name for name, it in found.items() if it is None):
-        is_converted = f"{re.sub(r'[.][^./]*([.](gz|bz2|zst))?$', '', name)}.parquet" in found
-        if name in named or (_OTHER_DATA.search(name) and not is_converted):
+        is_converted = f"{_ENDING.sub('', name, 1)}.parquet" in found
+        # A bucket's empty objects are not listed as files.
+        is_empty = folder[:5] != "s3://" and not os.path.getsize(f"{folder}/{name}")
+        if name in named or not (is_converted or is_empty or _NOTE.search(name)):
             raise BadFiles(
-                f"{folder}/{name}: it is not a Parquet file, so its rows would be left out. Convert it, as "
+                f"{folder}/{name}: it is not a Parquet file, so any rows would be left out. Convert it, as "
                 "`stepwise convert` does for CSV, or name the others with a pattern such as '**/*.parquet'"
             )
     files = [File(**it["file"], digest=it["digest"]) for it in found.values() if it]
@@ -79,8 +87,16 @@ def take(location: Any, columns: Mapping[str, Column], is_by_time: bool) -> Surv
         _check_spellings(source, at, filled)
         role = "hashed" if column.buckets else "key" if column.is_key else "number"
         kinds = {it["columns"][at][0]: place for place, it in reversed(filled.items())}
-        if meaning := _settle(source, column, role, kinds):
-            meanings.setdefault((source.lower(), role), meaning)
+        meaning, first = _settle(source, column, role, kinds), meanings.get((source.lower(), role))
+        # Where a column is read twice, what the files decide counts before what the program has stated.
+        if meaning and (first is None or first.is_stated):
+            meanings[source.lower(), role] = meaning
+        if (
+            role != "number"
+            and column.ids != "text"
+            and (spelling := _settle_spelling(source, column, at, filled))
+        ):
+            meanings[source.lower(), "spelling"] = spelling
     largest = max(filter(None, found.values()), key=lambda it: it["file"]["rows"])
     return Survey(folder, files, meanings, present, reader, [column[2] for column in largest["columns"]])
 
@@ -94,9 +110,10 @@ def compare(new: Survey, other: Survey, name: str) -> None:
 
 
 def is_mendable(role: str, one: str, other: str) -> bool:
-    """Whether two kinds differ in a way that `ids=` or `time` settles. Others may be of unrelated columns."""
+    """Whether two kinds are two ways to write the same ids or times. Others may be of unrelated columns."""
     kinds = {one, other}
-    return one != other and (kinds.isdisjoint(_KINDS) or (role == "hashed" and kinds == {"number", "text"}))
+    is_id = role == "spelling" or (role == "hashed" and kinds == {"number", "text"})
+    return one != other and (is_id or kinds.isdisjoint(_KINDS))
 
 
 def mismatch(source: str, role: str, one: tuple[str, str], other: tuple[str, str]) -> str:
@@ -105,6 +122,8 @@ def mismatch(source: str, role: str, one: tuple[str, str], other: tuple[str, str
     if role == "hashed" and kinds == {"number", "text"}:
         ids = "integer" if one[0] == "number" else "text"
         advice = f"42 and '42' would get different ids. Pass ids={ids!r} to `hashed` to keep the first's"
+    elif role == "spelling":
+        advice = "Those would get different ids. Rename the folders as the model was trained on them"
     elif kinds.isdisjoint(_KINDS):
         advice = "Read it as `sw.data.time(unit)`, which gives one unit for all"
     else:
@@ -158,12 +177,28 @@ def _check_spellings(source: str, at: int, files: dict[str, Any]) -> None:
         raise BadFiles(f"column {source!r} would be read from different columns: {found}")
 
 
+def _settle_spelling(source: str, column: Column, at: int, files: dict[str, Any]) -> Meaning | None:
+    """A folder's name has no type, so `10.0` and `True` are text there, and not the ids `10` and `true`."""
+    spellings = {"10": "the program, which has ids='integer'"} if column.ids else {}
+    for place, file in files.items():
+        kind, _, _, value = file["columns"][at]
+        if kind == "number":
+            spellings.setdefault("10", place)
+        elif value and _WHOLE_FLOAT.fullmatch(value):
+            spellings.setdefault("10.0", place)
+        elif value and value.lower() in ("true", "false"):
+            spellings.setdefault("true" if value.islower() else "TRUE" if value.isupper() else "True", place)
+    if len(spellings) > 1:
+        raise BadFiles(mismatch(source, "spelling", *list(spellings.items())[:2]))
+    return next((Meaning(it, False) for it in spellings), None)
+
+
 def _settle(source: str, column: Column, role: str, kinds: dict[str, str]) -> Meaning | None:
     """`kinds` has the first file with each kind of value."""
     kinds = {
         kind: place
         for kind, place in sorted(kinds.items(), key=lambda it: it[1])
-        if kind not in ("absent", "null")
+        if kind not in ("absent", "null", "blank")
     }
     for kind, place in kinds.items():
         if column.unit and kind in _KINDS and kind != "text":
@@ -179,4 +214,4 @@ def _settle(source: str, column: Column, role: str, kinds: dict[str, str]) -> Me
     kinds = {unified if unified and kind in ("number", "text") else kind: it for kind, it in kinds.items()}
     if len(kinds) > 1:
         raise BadFiles(mismatch(source, role, *list(kinds.items())[:2]))
-    return next((Meaning(kind, column.ids is not None) for kind in kinds), None)
+    return next((Meaning(kind, column.ids is not None and kind == unified) for kind in kinds), None)

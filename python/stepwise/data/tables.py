@@ -1,8 +1,8 @@
 """Recognizes table formats that keep a log of their own.
 
 Such a table's folder also holds rows that were deleted, replaced or never committed, and only the log says
-which. So no file in one is read, however it was named. Nor is a folder of Spark's files, if its bucket hides
-the place where their log would be.
+which. So no file in one is read, however it was named. Nor is any file, if its bucket hides the place where
+its log would be, until the program says that there is none.
 """
 
 from __future__ import annotations
@@ -20,15 +20,22 @@ _LOGS = {
     "_delta_log": ("a Delta Lake table", ""),
     ".hoodie": ("a Hudi table", ""),
     "_spark_metadata": ("the output of a Spark stream", ""),
-    "metadata": ("an Iceberg table", r"[^/]*(metadata\.json(\.gz)?|-m\d+\.avro)$|version-hint\.text$"),
+    "metadata": (
+        "an Iceberg table",
+        r"(v\d+|\d+-[0-9a-f-]+)(\.gz)?\.metadata\.json(\.gz)?$|[0-9a-f-]{36}-m\d+\.avro$|version-hint\.text$",
+    ),
     "schema": ("a Paimon table", r"schema-\d+$"),
 }
 """The folder that each format keeps at its root, and how a name in that begins."""
 _LOG = re.compile("|".join(f"/({re.escape(name)})/(?:{inside})" for name, (_, inside) in _LOGS.items()))
 _FIXED_NAMES = {"_delta_log": (f"{0:020}.json", "_last_checkpoint"), "_spark_metadata": ("0",)}
 """Files of a log that can be asked for by name, in a bucket that lets a user read more than list."""
+_WRITE = r"\d{7}"
+"""The id of one of Hive's writes. More digits are a date or a time."""
 _OWN_NAMES = {
-    "a transactional Hive table": re.compile(r"/(base_\d{7,}|(delete_)?delta_\d{7,}_\d{7,})(_v?\d+)*/"),
+    "a transactional Hive table": re.compile(
+        rf"/(base_{_WRITE}|(delete_)?delta_{_WRITE}_{_WRITE})(_v?\d+)*/"
+    ),
     "a DuckLake table": re.compile(r"/ducklake-[0-9a-f-]{36}[^/]*$"),
     "an Iceberg table": re.compile(r"/\d{5}-\d+-[0-9a-f-]{36}[^/]*$"),
     "a Paimon table": re.compile(r"/bucket-\d+/data-[0-9a-f-]{36}-\d+\.parquet$"),
@@ -37,18 +44,23 @@ _OWN_NAMES = {
 """Formats that their files' names give away. The log may be in a database, or closed to this user."""
 _SPARKS = re.compile(r"/(part-\d{5}|\d+)-[0-9a-f-]{36}[^/]*$")
 """Delta's writers name files as Spark does those of a plain folder."""
-_PARTITION = re.compile(r"/([^/]+=[^/]*|\w\w)$")
-"""A folder between a Delta table's root and its files. The short ones are its random prefixes."""
+_RANDOM_PREFIX = re.compile(r"\w\w")
+"""A folder that Delta may put between a table's root and its files, as it does partitions."""
 _COMMIT = re.compile(r"(.*)/_(started|committed)_(\d+)")
 _PROBED_NAMES = 200
 """How many names are enough to tell what a folder is for."""
 _THREADS = 16
 
 
-def find(reader: _core.Files, bucket: str, files: set[str], listed: set[str], whole: set[str]) -> str | None:
-    """Why these files cannot be read, if any is in a table. `listed` is all that the `whole` folders hold."""
+def find(
+    reader: _core.Files, bucket: str, files: set[str], listed: set[str], whole: set[str], are_plain: bool
+) -> str | None:
+    """Why these files cannot be read, if any is in a table. `listed` is all that the `whole` folders hold.
+
+    If the program says that they `are_plain`, only a log that can be seen counts against that.
+    """
     real = files if bucket else files | {os.path.realpath(path) for path in files}
-    for kind, pattern in _OWN_NAMES.items():
+    for kind, pattern in () if are_plain else _OWN_NAMES.items():
         for path in filter(pattern.search, sorted(real)):
             return _refusal(bucket + path, kind)
     folders = {above for folder in set(map(posixpath.dirname, real)) for above in _upwards(folder)}
@@ -61,16 +73,17 @@ def find(reader: _core.Files, bucket: str, files: set[str], listed: set[str], wh
             return _refusal(bucket + path[: log.start()], _LOGS[log[0].split("/")[1]][0])
     for folder in _unsettled(listed, folders):
         return _refusal(bucket + folder, "a folder with an unfinished or superseded Databricks commit")
-    # Files that were named one by one are the user's own choice of rows.
-    for folder in sorted({posixpath.dirname(it) for it in files & listed if _SPARKS.search(it)}):
+    sparks = {posixpath.dirname(it) for it in files if _SPARKS.search(it)}
+    for folder in () if are_plain else sorted(set(map(posixpath.dirname, files))):
         for root in _upwards(folder):
             if probed.get(f"{root}/_delta_log", []) is None:
                 return (
                     f"{bucket}{folder} may belong to a Delta Lake table, whose files hold deleted rows too, "
                     f"and the bucket does not let this client list {bucket}{root}/_delta_log to find out. "
-                    "Have that allowed, or if they are plain files, give the list of their addresses"
+                    "Have that allowed, or if they are in no table, give the dataset plain_files=True"
                 )
-            if not _PARTITION.search(root):
+            own = posixpath.basename(root)
+            if not ("=" in own or (folder in sparks and _RANDOM_PREFIX.fullmatch(own))):
                 break
     return None
 
@@ -92,10 +105,10 @@ def _probe(reader: _core.Files, bucket: str, folder: str) -> list[str] | None:
         if not bucket:
             return [f"{folder}/"] if os.path.isdir(folder) else []
     names = _FIXED_NAMES.get(posixpath.basename(folder), ())
-    return [f"{folder}/{name}" for name in names if _is_readable(reader, bucket + folder, name)] or None
+    return [f"{folder}/{name}" for name in names if is_readable(reader, bucket + folder, name)] or None
 
 
-def _is_readable(reader: _core.Files, folder: str, name: str) -> bool:
+def is_readable(reader: _core.Files, folder: str, name: str) -> bool:
     try:
         reader.survey(folder, [name], "[]")
     except TimeoutError:

@@ -1,0 +1,295 @@
+"""The record of the files that were read goes with the weights, and tells copied rows from new ones."""
+
+import shutil
+import uuid
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from test_data_columns import write
+from test_data_nights import MOST_FILES, ROWS, add, is_even, night, passes
+
+import stepwise as sw
+from stepwise.data.ledger import PAGE, Ledger
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with sw.local(1, 2, read_roots=tmp_path_factory.getbasetemp()) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["serial", "cluster"])
+def workspace(request, cluster):
+    """Opens a session on a new workspace."""
+    opener, opened = sw.serial if request.param == "serial" else cluster.session, []
+
+    def open_one(**options):
+        opened.append(opener(uuid.uuid4().hex, **options))
+        return opened[-1]
+
+    yield open_one
+    for session in opened:
+        session.close()
+
+
+def train(session, folder, *numbers, init=None):
+    sw.fit(*night(session, add(folder, *numbers), init=init, only_new=True))
+    assert is_even(session)
+    return passes(session)
+
+
+def make_weights(session, init):
+    """From a graph that has no dataset."""
+    session.read(sw.Graph().variable("seen", MOST_FILES * ROWS, "int64", init))
+
+
+@pytest.mark.parametrize("link", ["a quiet night", "only the weights"])
+def test_a_link_of_a_chain_that_trains_on_nothing_hands_the_record_on(workspace, tmp_path, link):
+    train(last := workspace(), tmp_path, 0, 1)
+    for _ in range(2):
+        init, source, last = sw.init.warm(last.workspace), last, workspace()
+        if link == "a quiet night":
+            with pytest.raises(sw.InvalidRequest, match="no new files"):
+                train(last, tmp_path, init=init)
+        else:
+            make_weights(last, init)
+        last.save(keep="end")
+        source.drop_workspace()
+    assert train(workspace(), tmp_path, 2, init=sw.init.warm(last.workspace)) == [1, 1, 1]
+    assert train(workspace(fork=(last.workspace, "end")), tmp_path) == train(last, tmp_path) == [1, 1, 1]
+
+
+@pytest.mark.parametrize("dropped", ["the weights", "everything"])
+def test_a_warm_start_in_a_used_workspace_brings_its_sources_record(workspace, tmp_path, dropped):
+    train(session := workspace(), tmp_path, 0)
+    init = sw.init.warm(session.workspace, session.save(keep="first"))
+    train(session, tmp_path, 1)
+    for number in (2, 3):
+        for name in ["seen"] if dropped == "the weights" else [it.name for it in session.variables()]:
+            session.drop(name)
+        assert train(session, tmp_path, number, init=init) == [1] * (number + 1)
+
+
+def test_and_a_restore_takes_that_back_too(workspace, tmp_path):
+    train(session := workspace(), tmp_path, 0)
+    init = sw.init.warm(session.workspace, session.save(keep="first"))
+    train(session, tmp_path, 1)
+    session.save(keep="second")
+    session.drop("seen")
+    make_weights(session, init)
+    session.restore("second")
+    assert train(session, tmp_path, 2) == [1, 1, 1]
+
+
+@pytest.mark.parametrize("case", ["cold", "file", "renamed", "a night without only_new"])
+def test_weights_whose_record_is_in_doubt_are_refused_until_the_program_speaks(workspace, tmp_path, case):
+    logs, first, session = add(tmp_path / "logs", 0), workspace(), workspace()
+    init = sw.init.warm(first.workspace)
+    if case == "renamed":
+        data = sw.data.parquet(g := sw.Graph(), "old", logs, {"id": "int64"}, 10)
+        seen = g.variable("seen", MOST_FILES * ROWS, "int64")
+        sw.fit(first.compile(updates=seen.scatter_add(data.batch()["id"], 1)), data)
+    else:
+        train(first, logs)
+    if case == "cold":
+        session, init = first, None
+        session.drop("seen")
+    elif case == "file":
+        first.export(tmp_path / "model.safetensors", ["seen"])
+        make_weights(session, init := sw.init.from_file(tmp_path / "model.safetensors"))
+    elif case == "a night without only_new":
+        sw.fit(*night(second := workspace(), add(logs, 1) / "1.parquet", init=init))
+        init = sw.init.warm(second.workspace)
+    data = sw.data.parquet(g := sw.Graph(), "train", add(logs, 1, 2), {"id": "int64"}, 10, only_new=True)
+    seen = g.variable("seen", MOST_FILES * ROWS, "int64", init or 0)
+    step = session.compile(updates=seen.scatter_add(data.batch()["id"], 1))
+    with pytest.raises(sw.StepFailed):
+        step.run()
+    with pytest.raises(sw.InvalidRequest, match="already_read"):
+        sw.fit(step, data)
+    data.resume(session, already_read="[01].parquet" if case == "a night without only_new" else "0.parquet")
+    sw.fit(step, data)
+    assert passes(session) == [case != "cold", 1, 1]
+
+
+@pytest.mark.parametrize("is_set_back", [False, True])
+def test_one_weight_may_start_again_only_from_where_the_others_are(workspace, tmp_path, is_set_back):
+    def train_both(number, init=None):
+        g = sw.Graph(init=init)
+        data = sw.data.parquet(g, "train", add(tmp_path, number), {"id": "int64"}, 10, only_new=True)
+        weights = [g.variable(name, MOST_FILES * ROWS, "int64", init or 0) for name in ("seen", "other")]
+        sw.fit(session.compile(updates=[it.scatter_add(data.batch()["id"], 1) for it in weights]), data)
+
+    session = source = workspace()
+    train_both(0)
+    session = workspace()
+    train_both(1, sw.init.warm(source.workspace))
+    session.drop("seen")
+    if is_set_back:
+        with pytest.raises(sw.InvalidRequest, match=r"less of 1\.parquet"):
+            train_both(2, sw.init.warm(source.workspace))
+    else:
+        train_both(2, sw.init.warm(session.workspace))
+        assert passes(session) == [1, 1, 1]
+
+
+def as_release_0_3_wrote(session, source, target):
+    """Copies a dataset's variables, with the ledger in format 2."""
+    pages = {it.name[6:]: source.read(it.name) for it in source.variables() if "train/files" in it.name}
+    ledger, g = Ledger.decode(pages), sw.Graph()
+    rows = (*ledger.meanings.items(), range(16), *((*it[:6], *range(16)) for it in ledger.entries))
+    body = [word for row in rows for word in row]
+    words = [2, 8 + len(body), *ledger[:4], len(ledger.meanings), 1, *body]
+    values = {
+        f"files{at}": it for at, it in enumerate(np.pad(words, (0, -len(words) % PAGE)).reshape(-1, PAGE))
+    }
+    values |= {it: source.read(f"train/{it}") for it in ("position", "order")}
+    for name, value in values.items():
+        session.write(g.variable(f"{target}/{name}", value.shape, "int64", trainable=False), value)
+    session.write(g.variable("seen", MOST_FILES * ROWS, "int64"), source.read("seen"))
+    assert len(values) > 3
+
+
+@pytest.mark.parametrize("target", ["train", "train/inherited"])
+def test_the_records_of_release_0_3_open(workspace, tmp_path, target):
+    for row in range(ROWS):
+        write(tmp_path / f"row-{row}.parquet", {"id": [row]})
+    train(source := workspace(), tmp_path)
+    as_release_0_3_wrote(old := workspace(), source, target)
+    night(old, tmp_path, only_new=True)
+    old.save()
+    assert train(workspace(), tmp_path, 1, init=sw.init.warm(old.workspace)) == train(old, tmp_path) == [1, 1]
+
+
+def test_no_file_leaves_a_pass_that_goes_on(workspace, tmp_path):
+    step, data = night(session := workspace(), add(tmp_path, 0, 1, 2), only_new=True)
+    sw.fit(step, data, steps=9)
+    with pytest.raises(sw.InvalidRequest, match=r"cannot count 1\.parquet as read"):
+        data.resume(session, already_read="1.parquet")
+    assert train(session, tmp_path) == [1, 1, 1]
+
+
+def test_a_file_is_remembered_after_another_has_been_read_at_its_path(workspace, tmp_path):
+    session = workspace()
+    for number in (0, 1):
+        landed = (add(tmp_path, number) / f"{number}.parquet").rename(tmp_path / "incoming.parquet")
+        sw.fit(*night(session, landed))
+        landed.rename(tmp_path / f"{number}.parquet")
+    with pytest.raises(sw.InvalidRequest, match="already read"):
+        sw.fit(*night(session, (tmp_path / "0.parquet").rename(landed)))
+    assert train(session, tmp_path, 2) == [1, 1, 1]
+
+
+@pytest.mark.parametrize("rows", [3, 20_000])
+@pytest.mark.parametrize("is_read", [False, True])
+def test_an_exact_copy_is_refused_on_the_first_night_with_only_new(tmp_path, rows, is_read):
+    write(tmp_path / "0.parquet", {"id": np.arange(rows) % 3}, use_dictionary=False, compression="none")
+    with sw.serial() as session:
+        if is_read:
+            sw.fit(*night(session, tmp_path, 10_000))
+        shutil.copy(tmp_path / "0.parquet", tmp_path / "retry.parquet")
+        with pytest.raises(sw.InvalidRequest, match=r"retry\.parquet"):
+            sw.fit(*night(session, tmp_path, 10_000, only_new=True))
+
+
+def clicks(random):
+    return pa.table({"user": random.zipf(1.3, 20_000) % 10**6, "item": random.zipf(1.2, 20_000) % 10**5})
+
+
+def train_on_tables(session, folder, tables, **options):
+    for name, table in tables.items():
+        write(folder / f"{name}.parquet", table)
+    columns = {
+        it: sw.data.vector(16, "float32") if it == "features" else "int64" for it in table.column_names
+    }
+    data = sw.data.parquet(g := sw.Graph(), "train", folder, columns, 20_000, only_new=True, **options)
+    return sw.fit(
+        session.compile(updates=g.variable("sum", (), "int64").add(data.batch()["user"].sum())), data
+    )
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("case", ["merged", "merged beside", "beside", "beside, and repetitive", "both new"])
+def test_one_file_is_recognized_once_it_is_sorted(tmp_path, case, seed):
+    random = np.random.default_rng(seed)
+    old = pa.table({"user": random.integers(400, size=20_000)}) if "repetitive" in case else clicks(random)
+    packed = pa.concat_tables([old, clicks(random)]) if "merged" in case else old
+    with sw.serial() as session:
+        write(tmp_path / "old.parquet", old)
+        if case != "both new":
+            train_on_tables(session, tmp_path, {"old": old})
+        if case == "merged":
+            (tmp_path / "old.parquet").unlink()
+        with pytest.raises(sw.InvalidRequest, match=r"packed\.parquet.*compaction"):
+            train_on_tables(session, tmp_path, {"packed": packed.sort_by("user")}, files_expire=True)
+
+
+USERS = np.random.default_rng(0).integers(2**60, size=20_000)
+DAYS = {
+    "features": lambda random: {"user": USERS, "features": list(random.random((20_000, 16), "float32"))},
+    "a rare label": lambda random: {"user": USERS, "label": random.random(20_000) < 0.05},
+    "a common label": lambda random: {"user": USERS, "label": random.random(20_000) < 0.5},
+    "sorted clicks": lambda random: clicks(random).sort_by([("user", "ascending"), ("item", "ascending")]),
+}
+
+
+@pytest.mark.parametrize("kind", DAYS)
+def test_days_of_the_same_users_are_no_copies(tmp_path, kind):
+    random = np.random.default_rng(1)
+    with sw.serial() as session:
+        for day in range(10):
+            assert train_on_tables(session, tmp_path, {day: pa.table(DAYS[kind](random))}).steps == 1
+
+
+def test_fit_waits_out_an_outage_while_it_samples_files(tmp_path):
+    class Failing:
+        def __getattr__(self, call):
+            if call not in failed:
+                failed.append(call)
+                raise TimeoutError("the server does not answer")
+            return getattr(data._survey.reader, call)
+
+    with sw.serial() as session:
+        (step, data), failed = night(session, add(tmp_path, 0), only_new=True), []
+        data._sampler._survey = data._survey._replace(reader=Failing())
+        assert sw.fit(step, data).retries == len(failed) > 0 and passes(session) == [1]
+
+
+def test_the_record_of_many_files_takes_few_variables(tmp_path):
+    for number in range(1500):
+        pq.write_table(pa.table({"id": [0], "other": [number]}), tmp_path / f"{number}.parquet")
+    with sw.serial() as session:
+        sw.fit(*night(session, tmp_path, 1500, only_new=True))
+        assert len(session.variables()) < 12
+
+
+USER, MOMENT = uuid.UUID(int=7), pa.array([1_800_000_000_000], pa.timestamp("ms"))
+UUIDS = [[str(USER)], pa.array([USER.bytes], pa.uuid())]
+CHANGES = {
+    "read twice": (
+        {"day": sw.data.time("D", source="x"), "x": "int64"},
+        [MOMENT, MOMENT.cast(pa.timestamp("us"))],
+    ),
+    "uuid": ({"x": sw.data.hashed(99)}, UUIDS),
+    "uuid as text": ({"x": sw.data.hashed(99, ids="text")}, UUIDS),
+    "time": ({"x": "int64"}, [[1_800_000_000], MOMENT]),
+    "span": ({"x": "int64"}, [pa.array([1], pa.duration(unit)) for unit in ("ms", "ns")]),
+    "folder": ({"x": sw.data.key(source="shop")}, [[1], [2]]),
+}
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+@pytest.mark.parametrize("change", CHANGES)
+def test_no_column_changes_its_meaning_overnight(tmp_path, change, is_warm):
+    def read_day(session, day, init=None):
+        columns, values = CHANGES[change]
+        write(path := tmp_path / f"shop={['10', '10.0'][day]}/a.parquet", {"x": values[day]})
+        data = sw.data.parquet(g := sw.Graph(init=init), "train", path, columns, 1)
+        sw.fit(session.compile(updates=g.variable("last", 1, "int64").assign(data.batch()["x"])), data)
+
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        read_day(monday, 0)
+        with pytest.raises(sw.InvalidRequest, match=r"column '(x|shop)' holds .* in the files before"):
+            read_day(tuesday, 1, sw.init.warm("monday")) if is_warm else read_day(monday, 1)
