@@ -1,0 +1,179 @@
+"""Open bugs in second copies, and in what a session meets when it connects again."""
+
+import contextlib
+import os
+import shutil
+import signal
+import time
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from known_issues import expect_fixed, known_issue
+
+import stepwise as sw
+from harness import inject
+from harness.cluster import running
+from harness.gate import Gate, hang_up
+
+
+class Link(Gate):
+    """A relay to a master, whose connections can be broken."""
+
+    def __init__(self, address):
+        self.callers = []
+        super().__init__(int(address.rpartition(":")[2]))
+        self.address = f"127.0.0.1:{self.port}"
+
+    def relay(self, caller):
+        self.callers.append(caller)
+        super().relay(caller)
+
+    def reset(self):
+        for caller in list(self.callers):
+            hang_up(caller)
+        self.state = "open"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    (files := tmp_path / "files").mkdir()
+    with sw.local(3, 1, machines=4, shard_grace=3, read_roots=[files]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def link(cluster):
+    with contextlib.closing(Link(cluster.address)) as link:
+        yield link
+
+
+def loss_with_home_of(name, cluster, step):
+    """Kills the machine that is a variable's home, and gives the loss that the next step is told of."""
+    home = next(it.homes[0] for it in step.session.variables() if it.name == name)
+    pids = {task["name"]: it["pid"] for it in cluster.status()["machines"] for task in it["tasks"]}
+    os.kill(pids[home], signal.SIGKILL)
+    while any(it["up"] and it["pid"] == pids[home] for it in cluster.status()["machines"]):
+        time.sleep(0.05)
+    while isinstance(error := step.submit().exception(), sw.Unavailable):
+        pass
+    assert error is None or isinstance(error, sw.StepsLost)
+    return error
+
+
+def adder(session):
+    g = sw.Graph()
+    total, count = g.variable("total", (), "int64"), g.input("count", (), "int64")
+    (counted,) = sw.while_loop(lambda it: it[0] < count, lambda it: (it[0] + 1,), (0,))
+    return session.compile(updates=total.add(counted))
+
+
+@known_issue("cancelled_key_commits_when_its_twin_reconnects")
+def test_a_cancel_holds_for_a_waiting_twin_that_has_to_connect_again(cluster, link):
+    def queued(step, count, key):
+        future = step.submit({"count": count}, key=key)
+        step.session.status()  # The leader has read the step by the time that it answers this.
+        return future
+
+    with sw.connect(link.address, "w", "run") as far, cluster.session("w", "run") as near:
+        steps = adder(far), adder(near)
+        endless = [queued(step, 2**60, None) for step in steps]
+        twin, own = (queued(step, 1, "k") for step in steps)
+        link.state = "mute"
+        assert own.cancel()
+        link.reset()
+        for future in endless:
+            future.cancel()
+        twin.exception()
+        expect_fixed(near.read("total") == 0, "the cancelled step was applied")
+
+
+@known_issue("step_refused_once_at_a_new_connection_never_runs_again")
+def test_a_step_runs_again_once_the_limit_that_refused_it_is_lifted(cluster, link):
+    with sw.connect(link.address, "w") as session:
+        total = sw.Graph().variable("total", (), "int64")
+        step = session.compile(updates=total.assign(sum(range(60), total)))
+        sw.allow(cluster.address, limits={"operations": 50})
+        link.reset()
+        session.variables()
+        step.submit().exception()
+        sw.allow(cluster.address)
+        error = step.submit().exception()
+        expect_fixed(error is None, repr(error))
+
+
+@known_issue("dataset_has_one_copy_beside_weights_with_two")
+def test_a_job_whose_weights_all_have_two_copies_outlasts_its_datasets_machine(cluster, tmp_path):
+    pq.write_table(pa.table({"x": np.ones(100, "float32")}), tmp_path / "files" / "day.parquet")
+    g = sw.Graph()
+    weight = g.variable("weight", (), "float32", copies=2)
+    data = sw.data.parquet(g, "data", tmp_path / "files", {"x": "float32"}, batch_size=10)
+    step = cluster.session("w").compile(updates=weight.add(data.batch()["x"].sum()))
+    step.run()
+    loss = loss_with_home_of("data/position", cluster, step)
+    expect_fixed(loss is None, str(loss))
+
+
+@known_issue("saved_variable_that_no_step_has_changed_rolls_everything_back")
+def test_a_shard_that_the_last_checkpoint_holds_is_loaded_with_no_rollback(cluster):
+    session, g = cluster.session("w"), sw.Graph()
+    frozen, head = g.variable("frozen", (8,), "int64"), g.variable("head", (), "int64", copies=2)
+    step = session.compile(updates=head.add(frozen.sum()))
+    session.write(frozen, np.arange(8))
+    session.save()
+    step.run()
+    loss = loss_with_home_of("frozen", cluster, step)
+    expect_fixed(loss is None, str(loss))
+
+
+@known_issue("restored_variable_trains_on_one_copy")
+def test_a_variable_that_a_restore_brings_back_has_both_copies_at_its_first_step(cluster):
+    session = cluster.session("w")
+    table = sw.Graph(copies=2).variable("table", (500_000, 32), "float32", sw.init.normal())
+    step = session.compile(updates=table.scatter_add([0], 1))
+    checkpoint = session.save()
+    # On a busy machine the copy may be streamed before the step has run.
+    for _ in range(8):
+        session.drop(table)
+        session.restore(checkpoint)
+        step.run()
+        expect_fixed(all(session.variables()[0].standbys), "a step committed on one copy")
+
+
+def count_up(step, times):
+    """Runs a step so often, through any loss or outage."""
+    while times:
+        if (error := step.submit().exception()) is None:
+            times -= 1
+        elif isinstance(error, sw.StepsLost):
+            step.session.acknowledge(error)
+        else:
+            assert isinstance(error, sw.Unavailable | sw.OutcomeUnknown)
+
+
+@known_issue("open_session_misses_the_loss_when_disks_and_store_go_back")
+def test_an_open_session_is_told_when_the_masters_disks_and_the_store_go_back_together(tmp_path):
+    def counter(name):
+        count = sw.Graph().variable(name, (), "int64")
+        return cluster.session("w", name).compile(count, count.add(1))
+
+    with running(tmp_path, [(1, 1)], shard_grace=3) as cluster:
+        step = counter("a")
+        count_up(step, 5)
+        step.session.save()
+        time.sleep(15)  # The workspace comes to rest, which no call shows.
+        for master in cluster.masters:
+            master.copy_disk()
+        shutil.copytree(cluster.store, tmp_path / "backup")
+        count_up(step, 10)
+        step.session.save()
+        start = inject.kill(cluster.nodes)
+        inject.swap_disks({it: it.old_disks[0] for it in cluster.masters})
+        inject.put_back(cluster.store, tmp_path / "backup")
+        start()
+        cluster.wait_until_up()
+        count_up(counter("b"), 20)
+        error = step.submit().exception()
+        expect_fixed(error is not None, "the session went on without its saved steps")
+        assert isinstance(error, sw.StepsLost | sw.InvalidRequest)
