@@ -98,9 +98,11 @@ def test_a_distribution_that_checks_its_arguments_trains(name):
 
 
 def test_and_a_bad_argument_fails_the_step():
-    module = Around(lambda _, h: h + torch.distributions.Normal(h, h - 2).mean)
+    module = Around(lambda _, h: h + torch.distributions.Normal(h, h + 2).mean)
+    model = sw.torch.load(module, EXAMPLE, sw.Graph())
+    run(model(torch.ones(5, 4)))
     with pytest.raises(sw.StepFailed, match=r"check at \S*distribution\.py"):
-        run(sw.torch.load(module, EXAMPLE, sw.Graph())(torch.ones(5, 4)))
+        run(model(torch.full((5, 4), torch.nan)))
 
 
 TAKINGS = {

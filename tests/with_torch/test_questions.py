@@ -13,7 +13,7 @@ import threading
 import numpy as np
 import pytest
 import torch
-from idioms import EXAMPLE, Around, assert_refused, assert_trains_as_in_pytorch, run
+from idioms import EXAMPLE, Around, Function, assert_refused, assert_trains_as_in_pytorch, run
 from test_plain_state import keeping
 from torch.compiler import is_exporting
 from transformers.utils import is_torchdynamo_compiling
@@ -403,11 +403,10 @@ def test_one_that_every_call_makes_may_be_caught_to_be_logged_or_explained(handl
 
 
 def test_a_caught_check_that_every_call_makes_fails_the_step():
-    model = sw.torch.load(
-        Around(functools.partial(falling_back, lambda h: check_tensor(h + 200))), EXAMPLE, sw.Graph()
-    )
+    model = sw.torch.load(Function(functools.partial(falling_back, check_tensor, None)), EXAMPLE, sw.Graph())
+    run(model(torch.ones(5, 4)))
     with pytest.raises(sw.Error, match="the module's check"):
-        run(model(torch.ones(5, 4)))
+        run(model(torch.full((5, 4), 200.0)))
 
 
 def branch_on_an_item(_, h):

@@ -1,0 +1,8 @@
+# An ONNX model's frozen weight trains once `trainable=True` is given
+
+**Still open.** (wrong answer) With `trainable=True`, a weight that was frozen in PyTorch trains, and a tensor's hook is left out. List the weights to train by name, or use `sw.torch.load`.
+
+**Found** by the review of the project's records. **Cause.** The file has the same bytes with and without either, as `test_what_leaves_no_trace_in_the_file_has_no_gradient_by_default` asserts, so no importer can tell.
+The default already refuses to differentiate. To refuse `trainable=` too would end all training of ONNX files.
+
+**Test.** `test_a_frozen_weight_of_an_onnx_file_is_not_trained` in `tests/with_torch/test_open_bugs.py`.

@@ -1,0 +1,7 @@
+# A write through `.data` to a weight on the meta device can go unseen
+
+**Still open.** (wrong answer) If code that `sw.torch.load` cannot find writes through `.data` to a weight on the meta device, the table starts from its default values, as it would in PyTorch. Pass such an initialization as `init=`.
+
+**Found** by the review of the project's records. **Cause.** The write leaves nothing behind: the module pickles to the same bytes without it. Only a refusal of every meta weight without `init=` would catch it, and that would refuse ordinary large models.
+
+**Test.** `test_a_write_to_a_meta_weight_is_kept_or_refused` in `tests/with_torch/test_open_bugs.py`.

@@ -1,0 +1,66 @@
+"""The bugs of imported models that are still open, and that take PyTorch to show."""
+
+import contextlib
+
+import pytest
+import torch
+from idioms import Function, run
+from known_issues import expect_fixed, known_issue
+from test_script_parts import X, reading_a_list
+from torch import nn
+
+import stepwise as sw
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def runs_on(rows, function):
+    model = sw.torch.load(Function(function), X, g := sw.Graph())
+    step = sw.serial().compile(model(g.input("x", (None, 4))))
+    step.run({"x": X})
+    with contextlib.suppress(sw.StepFailed):
+        return step.run({"x": X[:rows]})
+
+
+@known_issue("onnx_frozen_weight_trains_once_trainable_is_given")
+def test_a_frozen_weight_of_an_onnx_file_is_not_trained():
+    module = nn.Linear(4, 4).eval()
+    module.weight.requires_grad_(False)
+    model = sw.onnx.load(
+        torch.onnx.export(module, (X,), optimize=False).model_proto, sw.Graph(), trainable=True
+    )
+    expect_fixed(not model.variables["weight"].trainable, "it is trainable")
+
+
+@pytest.fixture
+def written_earlier():
+    module = nn.Embedding(8, 4, device="meta")
+    module.weight.data.fill_(7)
+    return module
+
+
+@known_issue("torch_write_to_a_meta_weight_from_elsewhere_is_lost")
+def test_a_write_to_a_meta_weight_is_kept_or_refused(written_earlier):
+    with contextlib.suppress(sw.torch.UnsupportedModel):
+        rows = run(sw.torch.load(written_earlier, torch.arange(8), sw.Graph())(torch.arange(8)))
+        expect_fixed((rows == 7).all(), "the table starts from its default values")
+
+
+@known_issue("torch_three_limits_of_tracing")
+def test_a_script_part_that_reads_a_list_loads():
+    with contextlib.suppress(sw.torch.UnsupportedModel):
+        sw.torch.load(nn.Sequential(reading_a_list()), X, sw.Graph())
+        return
+    expect_fixed(False, "it was refused")
+
+
+@known_issue("torch_three_limits_of_tracing")
+def test_a_loop_over_rows_takes_any_number():
+    expect_fixed(runs_on(2, lambda x: sum(row for row in x)), "the step failed")
+
+
+@known_issue("torch_three_limits_of_tracing")
+def test_a_load_from_the_meta_device_leaves_the_generator_alone():
+    module, before = nn.Linear(4, 4, device="meta"), torch.get_rng_state()
+    sw.torch.load(module, X, sw.Graph())
+    expect_fixed(torch.get_rng_state().equal(before), "the generator has advanced")
