@@ -87,9 +87,10 @@ def test_numbers_are_read_in_their_own_encodings(tmp_path, version, dtype, encod
 def test_each_layout_that_writers_have_called_lz4_is_read(tmp_path, layout):
     body = struct.pack("<q", 7)
     halves = [pa.compress(half, "lz4_raw", asbytes=True) for half in (body[:4], body[4:])]
+    pieces = b"".join(struct.pack(">I", len(half)) + half for half in halves)
     packed = {
         "hadoop": b"".join(struct.pack(">II", 4, len(half)) + half for half in halves),
-        "hadoop in pieces": b"\0\0\0\x08" + b"".join(struct.pack(">I", len(half)) + half for half in halves),
+        "hadoop in pieces": struct.pack(">I", 8) + pieces + bytes(4),
         "framed": pa.compress(body, "lz4", asbytes=True),
         "raw": pa.compress(body, "lz4_raw", asbytes=True),
     }[layout]

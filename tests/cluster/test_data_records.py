@@ -135,6 +135,22 @@ def test_one_weight_may_start_again_only_from_where_the_others_are(workspace, tm
         assert passes(session) == [1, 1, 1]
 
 
+@pytest.mark.parametrize("is_warm", [False, True])
+def test_a_copy_of_the_sources_weights_beside_the_model_does_not_set_its_record_back(
+    workspace, tmp_path, is_warm
+):
+    source, session = workspace(), workspace()
+    source.read(sw.Graph().variable("teacher", ()))
+    train(source, tmp_path, 0)
+    train(session, tmp_path, 1, init=sw.init.warm(source.workspace))
+    init = (sw.init.warm if is_warm else sw.init.from_checkpoint)(source.workspace)
+    session.read(sw.Graph().variable("teacher", (), init=init))
+    step, data = night(session, add(tmp_path, 2), only_new=True)
+    data.resume(session)
+    sw.fit(step, data)
+    assert passes(session) == [1, 1, 1]
+
+
 def as_release_0_3_wrote(session, source, target):
     """Copies a dataset's variables, with the ledger in format 2."""
     pages = {it.name[6:]: source.read(it.name) for it in source.variables() if "train/files" in it.name}

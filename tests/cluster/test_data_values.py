@@ -1,5 +1,6 @@
 """Each file under a location is read once or refused, and each value is read as it was written or refused."""
 
+import json
 import sys
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -105,3 +106,18 @@ def test_a_column_of_only_nulls_may_have_any_type(tmp_path):
     assert read(days(tmp_path, ["a"], nulls), sw.data.hashed(1, default=5)) == [0, 5]
     assert read(days(tmp_path, [[3]], nulls), sw.data.bag("int64")) == [3]
     assert read(days(tmp_path, [3], pa.array([None], "string")), sw.data.column("int64", default=5)) == [3, 5]
+
+
+def test_an_index_of_which_pandas_kept_only_the_range_is_not_read_as_nulls(tmp_path):
+    note = {"index_columns": [{"kind": "range", "name": "x", "start": 5, "stop": 6, "step": 1}]}
+    table = pa.table({"y": [1]}).replace_schema_metadata({"pandas": json.dumps(note)})
+    write(days(tmp_path, [9]) / "indexed.parquet", table)
+    with refused(r"indexed\.parquet, column 'x'.*index=True"):
+        read(tmp_path, sw.data.hashed(99, reserve=1))
+
+
+def test_a_window_may_begin_among_differences_that_wrap_around(tmp_path):
+    ids = [row * 2654435761 % 2**32 for row in range(1000)]
+    layout = {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"}
+    write(tmp_path / "a.parquet", {"x": pa.array(ids, "uint32")}, **layout)
+    assert read(tmp_path, window=500) == ids

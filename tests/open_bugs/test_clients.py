@@ -146,7 +146,6 @@ def test_the_first_of_a_bags_greatest_rows_gets_the_whole_gradient(session):
     expect_fixed(np.isin(gradient, [0, 1]).all(), "the rows that tie share it")
 
 
-@known_issue("pandas_range_index_is_read_as_nulls")
 def test_an_index_that_pandas_kept_as_a_range_is_read_or_refused(session, tmp_path):
     for day, items in enumerate([pd.Index([9, 20, 4], name="item"), pd.RangeIndex(5, 8, name="item")]):
         pd.DataFrame({"clicked": 1}, items).to_parquet(tmp_path / f"{day}.parquet")
@@ -159,7 +158,6 @@ def test_an_index_that_pandas_kept_as_a_range_is_read_or_refused(session, tmp_pa
         assert "index" in str(error).replace(str(tmp_path), "")
 
 
-@known_issue("delta_packed_ids_fail_with_two_replicas")
 def test_a_replica_can_begin_among_differences_that_wrap_around(session, tmp_path):
     ids = (np.arange(1000) * 2654435761 % 2**32).astype("uint32")
     options = {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"}

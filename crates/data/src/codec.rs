@@ -68,7 +68,8 @@ fn hadoop_lz4(packed: &[u8], mut out: &mut [u8]) -> Result<()> {
         Ok(input.bytes(4)?.iter().fold(0, |size, &byte| size << 8 | u64::from(byte)))
     }
     let mut input = Input(packed);
-    while !input.0.is_empty() {
+    // Hadoop follows a block of several pieces with a size of 0.
+    while !matches!(input.0, [] | [0, 0, 0, 0]) {
         let mut block = out.split_off_mut(..size(&mut input)? as usize).ok_or_else(wrong_size)?;
         loop {
             let packed_length = size(&mut input)?;

@@ -4,7 +4,7 @@ use std::io::{self, Error};
 use std::ops::Range;
 
 use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
-use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_typed_column_reader};
 use parquet::data_type::{DataType, SliceAsBytes};
 use parquet::schema::types::ColumnDescriptor;
 use stepwise_graph::ops::{Cell, Column, Padding, Reading};
@@ -34,6 +34,7 @@ pub(crate) struct Values {
 struct Stretch<'a> {
     column: &'a Column,
     descriptor: &'a ColumnDescriptor,
+    open: &'a dyn Fn() -> io::Result<ColumnReader>,
     skipped: usize,
     rows: Range<u64>,
 }
@@ -82,18 +83,19 @@ impl Values {
         &self.bytes[row * width..][..width]
     }
 
-    /// Appends these rows of the file, which come after `skipped` others in the reader.
+    /// Appends these rows of the file, which come after `skipped` others in the reader that `open` gives.
     pub fn decode(
         &mut self,
         column: &Column,
         descriptor: &ColumnDescriptor,
-        reader: ColumnReader,
+        open: &dyn Fn() -> io::Result<ColumnReader>,
         skipped: usize,
         rows: Range<u64>,
     ) -> io::Result<()> {
         check_cell(column, descriptor.max_rep_level())?;
         let (source, converted) =
-            (Stretch { column, descriptor, skipped, rows }, descriptor.converted_type());
+            (Stretch { column, descriptor, open, skipped, rows }, descriptor.converted_type());
+        let reader = open()?;
         let nanoseconds = time_unit(descriptor).map(|(_, nanoseconds)| nanoseconds);
         match reader {
             _ if converted == ConvertedType::DECIMAL => self.take_decimals(source, reader),
@@ -178,14 +180,22 @@ impl Values {
 
     fn take<T: DataType>(
         &mut self,
-        Stretch { column, descriptor, skipped, rows }: Stretch,
+        Stretch { column, descriptor, open, skipped, rows }: Stretch,
         mut reader: ColumnReaderImpl<T>,
         raw: impl Fn(&T::T) -> Raw,
     ) -> io::Result<()> {
         let too_few = || Error::other("it has fewer values than the file has rows");
-        if reader.skip_records(skipped)? != skipped {
-            return Err(too_few());
-        }
+        let mut unskipped = match reader.skip_records(skipped) {
+            Ok(count) if count == skipped => 0,
+            Ok(_) => return Err(too_few()),
+            // The decoder reads differences that wrap around, as the format has them do, but will not skip them.
+            Err(error) if error.to_string().contains("overflow in skip") => {
+                drop(reader);
+                reader = get_typed_column_reader(open()?);
+                skipped
+            }
+            Err(error) => return Err(error.into()),
+        };
         // A level below `listed` marks a list that is empty, or null if it is two below, and any other below `present` a null value.
         let (listed, present) = (descriptor.repeated_ancestor_def_level(), descriptor.max_def_level());
         let (mut definitions, mut repetitions, mut decoded) = (Vec::new(), Vec::new(), Vec::new());
@@ -196,9 +206,13 @@ impl Values {
             definitions.clear();
             repetitions.clear();
             decoded.clear();
-            let wanted = ROWS_AT_ONCE.min((rows.end - row) as usize);
+            let wanted = ROWS_AT_ONCE.min(if unskipped > 0 { unskipped } else { (rows.end - row) as usize });
             let (found, _, mut levels_left) =
                 reader.read_records(wanted, Some(&mut definitions), Some(&mut repetitions), &mut decoded)?;
+            if unskipped > 0 && found > 0 {
+                unskipped -= found;
+                continue;
+            }
             let (mut values, mut start, last) = (decoded.iter(), self.bytes.len(), row + found as u64);
             if is_stored_as_read
                 && definitions.iter().fold(true, |all, &it| all & ((it >= present) | (it + 1 == listed)))

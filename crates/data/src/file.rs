@@ -119,9 +119,11 @@ impl ParquetFile {
             let wanted = rows.start.max(first)..rows.end.min(next);
             if !wanted.is_empty() {
                 let descriptor = self.footer.schema.column(leaf);
-                let pages = Pages::new(self.object.clone(), &group.chunks[leaf], &descriptor)?;
-                let reader = get_column_reader(descriptor.clone(), Box::new(pages));
-                values.decode(column, &descriptor, reader, (wanted.start - first) as usize, wanted)?;
+                let open = || {
+                    let pages = Pages::new(self.object.clone(), &group.chunks[leaf], &descriptor)?;
+                    Ok(get_column_reader(descriptor.clone(), Box::new(pages)))
+                };
+                values.decode(column, &descriptor, &open, (wanted.start - first) as usize, wanted)?;
             }
             first = next;
         }

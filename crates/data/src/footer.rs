@@ -48,8 +48,8 @@ pub(crate) fn row_groups(footer: &[u8], columns: usize) -> Result<(Vec<RowGroup>
     Ok((groups.ok_or_else(corrupt)?, memory))
 }
 
-/// The Arrow schema that a writer has left in the footer, in base 64.
-pub(crate) fn arrow_schema(footer: &[u8]) -> Result<Option<&[u8]>> {
+/// What a writer has left in the footer under this key.
+pub(crate) fn note<'a>(footer: &'a [u8], key: &str) -> Result<Option<&'a [u8]>> {
     let mut found = None;
     Input(footer).fields(|input, id, wire| match (id, wire) {
         (5, Wire::List) => input.structs(|input| {
@@ -61,7 +61,7 @@ pub(crate) fn arrow_schema(footer: &[u8]) -> Result<Option<&[u8]>> {
                 }
                 _ => input.skip(wire),
             })?;
-            found = found.or((pair[0] == b"ARROW:schema").then_some(pair[1]));
+            found = found.or((pair[0] == key.as_bytes()).then_some(pair[1]));
             Ok(())
         }),
         _ => input.skip(wire),

@@ -26,7 +26,7 @@ const SEARCHED_ROWS: u64 = 1 << 17;
 const COUNTED_ROWS: usize = 4096;
 /// A data file's sample counts as found if unrelated rows would match it as well with at most this probability.
 const COINCIDENCE: f64 = 1e-8;
-/// However common a row is, many unrelated rows hold it exactly once with at most this probability.
+/// However common a row is, many unrelated rows hold it exactly once, or any given number of times, with at most this probability.
 const MOST_CHANCE_OF_ONCE: f64 = 1.0 / std::f64::consts::E;
 /// The top bits of a row's hash that its first column decides.
 const FIRST_COLUMN_BITS: u32 = 28;
@@ -244,8 +244,12 @@ impl Tally {
         // A copy may lack rows, but changes none. If an id is here with other values, ids come back, and so may whole rows.
         let is_changed = |&it: &u64| self.times(it) == 0 && self.firsts.contains(&top(it, FIRST_COLUMN_BITS));
         let chance = if witnesses.iter().any(is_changed) { MOST_CHANCE_OF_ONCE } else { chance_of_once };
-        // A row that repeats is evidence only if every row is here just as often, as the sum shows.
+        // A row that repeats is evidence if every row is here just as often, as the sum shows, or if all were copied several times.
+        let mut times = Vec::from_iter(witnesses.iter().map(|&it| self.times(it)));
+        times.sort_unstable();
+        let copies = times.get(times.len() / 2).map_or(1, |&median| median.max(1));
         is_proof(witnesses, |it| self.times(it) == 1 || (self.times(it) > 1 && *sum == self.sum), chance)
+            || is_proof(witnesses, |it| self.times(it) == copies, MOST_CHANCE_OF_ONCE)
     }
 }
 

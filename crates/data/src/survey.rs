@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use stepwise_graph::ops::{Column, DataFile};
 
 use crate::column::check_cell;
@@ -108,6 +108,19 @@ pub(crate) fn for_each_file<T: Send + 'static>(
     found.into_iter().map(|(_, outcome)| outcome).collect()
 }
 
+/// The name of a data frame's index, if pandas has not written its values because they are evenly spaced.
+fn unwritten_index(note: &[u8]) -> Option<String> {
+    #[derive(Deserialize)]
+    struct Note {
+        index_columns: [Range; 1],
+    }
+    #[derive(Deserialize)]
+    struct Range {
+        name: String,
+    }
+    serde_json::from_slice(note).ok().map(|Note { index_columns: [range] }| range.name)
+}
+
 fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> Result<Option<Surveyed>> {
     let object = roots.open(&place)?;
     let start =
@@ -116,10 +129,14 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
         return Ok(None);
     }
     let digest = (object.bytes <= WHOLLY_HASHED_BYTES).then(|| start(object.bytes)).transpose()?;
-    let mut durations = BTreeMap::new();
+    let (mut durations, mut index) = (BTreeMap::new(), None);
     let file = ParquetFile::new(object, place, |bytes| {
-        durations =
-            footer::arrow_schema(bytes).ok().flatten().and_then(durations::units_in).unwrap_or_default();
+        durations = footer::note(bytes, "ARROW:schema")
+            .ok()
+            .flatten()
+            .and_then(durations::units_in)
+            .unwrap_or_default();
+        index = footer::note(bytes, "pandas").ok().flatten().and_then(unwritten_index);
     })?;
     let catalog = Catalog::new(&file.footer.schema, &file.place);
     let describe = |column: &Column| -> io::Result<_> {
@@ -140,6 +157,11 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
                 (if matches!(raw, Raw::Text(_)) { "text" } else { "number" }, None, 0, Some(text))
             }
             Source::Partition(None) | Source::Nulls => ("null", None, 0, None),
+            Source::Absent if index.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(&column.name)) => {
+                return Err(io::Error::other(
+                    "pandas has kept only the range of this index; write it with index=True",
+                ));
+            }
             Source::Absent => ("absent", None, 0, None),
         })
     };

@@ -43,8 +43,9 @@ class Heritage(NamedTuple):
 def review(session: Session, name: str, own: State, model: Model) -> Heritage:
     held: Held = {it.name: it.provenance for it in session.variables()}
     origin = pending(session, name, own, held, f"{name}/inherited/position" in held)
-    if origin is None or not _concerns(origin, name, model, held):
-        return Heritage() if mark_of(own) else _without_origin(session, name, model, held)
+    if origin is None or not (brought := _brought(origin, name, model, held)):
+        found = Heritage() if mark_of(own) else _without_origin(session, name, model, held)
+        return found._replace(token=origin.token if origin and model.trained else 0)
     copy = _read(session, folder_of(name, origin.copy), held) if origin.record == Record.COPIED else None
     if origin.record == Record.EMPTY:
         renamed = _copies(session, origin.tag, held) if origin.is_whole else ()
@@ -52,17 +53,20 @@ def review(session: Session, name: str, own: State, model: Model) -> Heritage:
     if copy is None:
         return Heritage(origin.token, is_unknown=True)
     if origin.is_whole and mark_of(own) in (0, origin.mark):
-        return Heritage(origin.token, state=copy)
+        # Any other weight may be new, or may have been trained by the dataset's own record.
+        is_mixed = origin.mark and not brought >= model.trained
+        return Heritage(origin.token, rival=copy) if is_mixed else Heritage(origin.token, state=copy)
     if mark_of(copy) == origin.mark and mark_of(own):
         return Heritage(origin.token)
     # A whole model that has been trained since, without `only_new`, has a part of its record in each place.
     return Heritage(origin.token, rival=copy, is_unknown=bool(origin.is_whole))
 
 
-def _concerns(origin: Origin, name: str, model: Model, held: Held) -> bool:
-    """Whether the model has its weights. In a fork, they were copied from where the origin itself was."""
-    began = {held.get(it) for it in (model.used if origin.is_whole else model.trained)} - {None}
-    return not origin.tag or held.get(f"{name}/origin") in began or origin.tag in map(tag_of, began)
+def _brought(origin: Origin, name: str, model: Model, held: Held) -> set[str]:
+    """The model's weights that are the origin's. In a fork, they were copied from where that itself was."""
+    weights, forked = model.used if origin.is_whole else model.trained, held.get(f"{name}/origin")
+    sources = {it for it in set(held.values()) if it and (it == forked or tag_of(it) == origin.tag)}
+    return {it for it in weights if not origin.tag or held.get(it) in sources}
 
 
 def _without_origin(session: Session, name: str, model: Model, held: Held) -> Heritage:

@@ -113,8 +113,8 @@ def carry(session: Session, built: BuiltStep) -> BuiltStep:
             # The compile says why.
             return built
         coming = [it for it in sources if it not in arrival.held and _address(sources[it]) == address]
-        has_model |= (is_whole := arrival.is_whole(coming, address[0]))
-        arrival.note(_Source(address[0], checkpoint.id, address[2], contents), is_whole)
+        source = _Source(address[0], checkpoint.id, address[2], contents)
+        has_model |= arrival.note(source, coming)
         changed |= {
             it: json.dumps({"Checkpoint": sources[it] | {"checkpoint": checkpoint.id}}) for it in coming
         }
@@ -149,23 +149,37 @@ class _Arrival:
         self.held: Held = {it.name: it.provenance for it in variables}
         self._datasets = datasets_in(variables) | {data.name for data in graph._datasets}
 
-    def is_whole(self, coming: list[str], workspace: str) -> bool:
-        """Whether these variables are the first of a model that comes whole from that workspace."""
-        starts, weights = (
-            self._graph._warm_starts,
-            [it for it in self._graph.variables if _is_weight(self._graph, it)],
-        )
+    def _is_whole(self, source: _Source, coming: list[str]) -> bool:
+        """Whether these variables are the first of a model that comes whole from the source."""
+        graph, starts = self._graph, self._graph._warm_starts
+        weights = [it for it in graph.variables if _is_weight(graph, it)]
         sources = {it: starts.source_of(it).get("Checkpoint") for it in weights if it in starts}
-        alike = [name for name, it in sources.items() if it and it["workspace"] == workspace]
-        is_model = alike == weights or any(is_whole for _, is_whole in starts.checkpoints(coming))
-        return is_model and not any(it in self.held for it in alike)
+        alike = [name for name, it in sources.items() if it and it["workspace"] == source.workspace]
+        # The graph may have only a part of the workspace's model.
+        states = tuple(f"{it}/" for it in weights)
+        others = {
+            at for it, at in self._models().items() if it not in graph.variables and not it.startswith(states)
+        }
+        is_model = any(is_warm for _, is_warm in starts.checkpoints(coming)) or (
+            alike == weights and not others
+        )
+        return is_model and Provenance(*source[:2]) not in others and not any(it in self.held for it in alike)
 
-    def note(self, source: _Source, is_whole: bool) -> None:
+    def _models(self) -> Held:
+        """The variables that are no dataset's."""
+        folders = tuple(f"{it}/" for it in self._datasets)
+        return {
+            it: at for it, at in self.held.items() if "/inherited/" not in it and not it.startswith(folders)
+        }
+
+    def note(self, source: _Source, coming: list[str]) -> bool:
+        """Brings the records for these variables, and says whether they are a whole model."""
         tag, theirs = tag_of(Provenance(*source[:2])), datasets_in(source.contents)
+        is_whole = self._is_whole(source, coming)
         for name in sorted(self._datasets | theirs):
             own = State.read(self._session, name, self.held)
             last = pending(self._session, name, own, self.held, f"{name}/inherited/position" in self.held)
-            last = last if last and self._stands(name, last) else None
+            is_followed, last = last is None, last if last and self._stands(name, last) else None
             if last and last.tag == tag and not is_whole and last.mark == mark_of(own):
                 continue
             origin = Origin(tag=tag, mark=mark_of(own), is_whole=is_whole)
@@ -174,11 +188,16 @@ class _Arrival:
                 if not has_rival and (is_whole or not (origin.mark or last)):
                     self._set(name, origin)
                 continue
+            if is_followed and _last_origin(self._session, name, self.held).tag == tag:
+                # A serial workspace that is made anew has the same ids for other checkpoints.
+                for stale in [it for it in self.held if it.startswith(f"{folder_of(name, tag)}/")]:
+                    self._drop(stale)
             record, copy = self._copy_record(source, name, tag)
             if not has_rival:
                 self._set(name, origin._replace(record=record, copy=copy))
             elif is_whole and last and (record, copy) != (last.record, last.copy):
                 self._set(name, Origin(record=Record.UNKNOWN))
+        return is_whole
 
     def note_cold(self, name: str) -> None:
         """The new model has been trained on none of the files that the dataset has read."""
@@ -190,11 +209,7 @@ class _Arrival:
     def _stands(self, name: str, origin: Origin) -> bool:
         """Whether the workspace still has any of its weights."""
         tags = {origin.tag, *([tag_of(forked)] if (forked := self.held.get(f"{name}/origin")) else [])}
-        folders = tuple(f"{it}/" for it in self._datasets)
-        models = {
-            began for it, began in self.held.items() if "/inherited/" not in it and not it.startswith(folders)
-        }
-        return any(tag_of(it) in tags for it in models)
+        return any(tag_of(it) in tags for it in set(self._models().values()))
 
     def _copy_record(self, source: _Source, name: str, tag: int) -> tuple[int, int]:
         """Copies what the source's weights have read, which it may only have inherited itself."""
@@ -206,6 +221,8 @@ class _Arrival:
         )
         if last is None or (last.record == Record.EMPTY and not last.mark):
             return Record.COPIED, tag
+        if last.copy == tag:
+            return Record.UNKNOWN, 0
         if not last.is_whole or mark_of(own) not in (0, last.mark):
             is_same = last.record == Record.COPIED and self._mark_in(source, name, last.copy) == last.mark
             return (Record.COPIED, tag) if is_same else (Record.UNKNOWN, 0)
@@ -233,7 +250,10 @@ class _Arrival:
         )
 
     def _set(self, name: str, origin: Origin) -> None:
-        token = hash_of([_last_origin(self._session, name, self.held).token, origin])
+        last, own = _last_origin(self._session, name, self.held), State.read(self._session, name, self.held)
+        if last[1:] == origin[1:] and pending(self._session, name, own, self.held, has_untagged=False):
+            return
+        token = hash_of([last.token, origin])
         self._drop(f"{name}/origin")
         self._make({f"{name}/origin": ((len(origin),), np.array(origin._replace(token=token), np.int64))})
         # The meanings of a source's columns matter for as long as its weights are here.
