@@ -25,4 +25,4 @@ only a row that occurs once is evidence, and nearly all eight must be. A rare ro
 | The same, and samples that match nearly whole count together | 14 of 24 |
 | **The first eight and the eight rarest, as two samples, likewise together** | 24 of 24 |
 
-A file's entry grows from 14 words to 22. One such file that is sorted alone, with new rows, can still pass.
+A file's entry grows from 14 words to 22. One such file that was sorted alone, with new rows, could still pass, so [these samples were replaced](../evidence-of-copied-rows.md).
