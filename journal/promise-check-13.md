@@ -31,6 +31,7 @@ Each ends by recovering from the store alone, which counts as a fault.
 | Older backups put back, and leaders lost, one at a time | 1304 | 14,062 | 17 | No step was lost. Named checkpoints made since a backup stayed listed and could not be loaded |
 | Older backups put back while machines die | 1306 | 15,073 | 19 | The same for names. One first value was lost, and a loop raised for lost earlier batches. Its client did not repeat them, so that loop's later values were not judged |
 | Older backups put back, and old disks | 1311 | 28,021 | 19 | **28 broke** once the two fell together, which led to the first bug. The checker needs unique numbers, so its many other complaints there were not traced |
+| All ten nodes upgraded in turn to `03faf458`, between single faults of zones, links and leaders. The clients stayed old | 1312 | 24,439 | 27 | Held |
 
 The guides admit that a put-back erases later checkpoints and first values, which breaks 13, 14 and 120 at their full strength.
 
@@ -46,11 +47,11 @@ In seven runs, with 158 faults, every fetch and every final value had the bits o
 |---|---|
 | Broken in a record | 24, 28, 122; and 13, 14 and 120 by put-backs |
 | Broken by a program of its own | 6, 11, 18, 23, 27, 32, 77, 90, 94, 99 |
-| Held in the first nine records, where judged | 1 to 5, 7 to 10, 16, 17, 19 to 22, 29 to 31, 33 to 37, 39, 40, 42, 44, 47 to 49, 54, 57 to 60, 62, 63, 68, 72, 76, 82, 84, 95 to 97, 103, 121, 129 to 131, 144, 148, 172, 199, 229. Saves that a put-back had erased were excused |
+| Held in every record but 1311, where judged | 1 to 5, 7 to 10, 16, 17, 19 to 22, 29 to 31, 33 to 37, 39, 40, 42, 44, 47 to 49, 54, 57 to 60, 62, 63, 68, 72, 76, 82, 84, 95 to 97, 103, 121, 129 to 131, 144, 148, 172, 199, 229. Saves that a put-back had erased were excused |
 | Held in part | 51, 137, 138 and 140 in the put-backs; 178, 182, 185 and 193 against the serial run |
 | Not judged | All others |
 
-Connections were not reset and large packets not dropped in the records, since those faults need `nft`. Mixed versions, put-backs on S3 and jumps of the clock were not tried.
+Connections were not reset and large packets not dropped in the records, since those faults need `nft`. Put-backs on S3 and jumps of the clock were not tried.
 
 ## Leads
 
