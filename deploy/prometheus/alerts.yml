@@ -62,7 +62,8 @@ groups:
       - record: workspace:stepwise_steps_per_minute
         expr: 60 * max by (workspace) (rate(stepwise_steps_committed_total[1m]))
       - alert: StepwiseStalled
-        expr: workspace:stepwise_steps_per_minute == 0 and max by (workspace) (stepwise_steps_pending) > 0
+        # A training loop rests between its tries.
+        expr: workspace:stepwise_steps_per_minute == 0 and max by (workspace) (max_over_time(stepwise_steps_pending[45s])) > 0
         for: 1m
         labels: {severity: page}
         annotations:

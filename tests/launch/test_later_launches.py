@@ -40,3 +40,39 @@ def test_a_launch_that_was_killed_while_it_made_credentials_blocks_no_later_one(
         launch(tmp_path)
     with launch(tmp_path) as cluster:
         assert cluster.session().variables() == []
+
+
+def count(data, **settings):
+    with launch(data, patience=120, **settings) as cluster:
+        sw.fit(counting(session := cluster.session()), 1)
+        return session.read("counts")[0]
+
+
+def test_the_folder_remembers_its_store_and_takes_no_other(tmp_path):
+    data, store, moved = tmp_path / "data", tmp_path / "store", tmp_path / "moved"
+    assert [count(data, masters=3, store=store), count(data, masters=3)] == [1, 2]
+    store.rename(moved)
+    for wrong in (None, tmp_path / "slip"):
+        with pytest.raises(sw.LaunchError, match="name it with --store"):
+            launch(data, store=wrong)
+    assert [count(data, store=moved), count(data)] == [3, 4]
+    assert (data / "logs").stat().st_mode & 0o077 == 0
+
+    # As an earlier release leaves the folder.
+    (data / "launch.json").unlink()
+    with pytest.raises(sw.LaunchError, match="name it with --store"):
+        launch(data)
+    assert [count(data, store=moved), count(data)] == [5, 6]
+
+
+def test_the_logs_of_former_masters_do_not_come_back(tmp_path):
+    assert [count(tmp_path, masters=3), count(tmp_path, masters=1)] == [1, 2]
+    shutil.rmtree(tmp_path / "master-0")
+    assert count(tmp_path, masters=3) == 3
+
+
+def test_a_launch_whose_store_another_cluster_has_taken_says_so(tmp_path, monkeypatch):
+    assert [count(tmp_path / name, store=tmp_path / "store") for name in ("first", "second")] == [1, 2]
+    monkeypatch.setattr("stepwise.launch._cluster.STORE_FAILING_SECONDS", 1)
+    with pytest.raises(sw.LaunchError, match=r"cannot use the checkpoint store.*another cluster"):
+        launch(tmp_path / "first", patience=120)

@@ -7,7 +7,7 @@ use stepwise_transport::Security;
 
 use crate::discovery::{Discovery, Until};
 use crate::rejoin::{best_placed, standstill};
-use crate::rpc::{Link, Reply, Request};
+use crate::rpc::{Link, PeerStatus, Reply, Request};
 use crate::{Error, Result};
 
 /// How long a change is tried for: enough to ride out an election or another change.
@@ -88,22 +88,31 @@ impl Admin {
 
     /// Opens a member slot. A master that runs at that address, now or later, catches up and then votes.
     pub async fn add(&self, address: &str) -> Result<()> {
-        if self.is_in_another_cluster(address).await? {
+        if let Ok(Reply::PeerStatus(newcomer)) =
+            Link::new(address, &self.security).call(Request::PeerStatus).await
+        {
+            self.check_newcomer(address, &newcomer).await?;
+        }
+        self.tell_leader(address, true).await
+    }
+
+    /// Checks that the master which runs at this address could take a member slot there.
+    async fn check_newcomer(&self, address: &str, newcomer: &PeerStatus) -> Result<()> {
+        let (theirs, ours) = (newcomer.member_slots(), self.members().await?);
+        let is_apart = !theirs.is_empty() && ours.iter().all(|member| !theirs.contains(&member.address));
+        if newcomer.running().is_some() && is_apart {
             return Err(Error::refused(format!(
                 "the master at {address} belongs to another cluster. To add it to this one, start it with an empty folder \
                  and with this cluster's masters as its peers"
             )));
         }
-        self.tell_leader(address, true).await
-    }
-
-    /// Whether a master runs at this address, in a group that has no master in common with this cluster.
-    async fn is_in_another_cluster(&self, address: &str) -> Result<bool> {
-        let answer = Link::new(address, &self.security).call(Request::PeerStatus).await;
-        let Ok(Reply::PeerStatus(peer_status)) = answer else { return Ok(false) };
-        let (theirs, ours) = (peer_status.member_slots(), self.members().await?);
-        let is_apart = !theirs.is_empty() && ours.iter().all(|member| !theirs.contains(&member.address));
-        Ok(peer_status.running().is_some() && is_apart)
+        if newcomer.address != address {
+            let own = &newcomer.address;
+            return Err(Error::refused(format!(
+                "the master at {address} advertises itself as {own}, so name it that way"
+            )));
+        }
+        Ok(())
     }
 
     /// Closes a member slot, unless that would leave no quorum. The master there stops taking part.

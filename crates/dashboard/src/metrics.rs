@@ -28,7 +28,11 @@ const OF_WORKSPACES: [Metric<Vitals>; 16] = [
     ("epoch", "Restarts of the steps in flight. It is not a pass over the data.", |it| {
         it.status.epoch.0 as f64
     }),
-    ("steps_pending", "Steps submitted and not yet answered.", |it| it.status.pending.into()),
+    (
+        "steps_pending",
+        "Steps submitted and not yet answered, and other calls that a fault is holding up.",
+        |it| it.status.pending.into(),
+    ),
     ("steps_unsaved", "Step numbers since the last checkpoint.", |it| it.unsaved_steps() as f64),
     ("checkpoints", "Checkpoints that are kept.", |it| it.checkpoints.len() as f64),
     ("variable_bytes", "The size of the variables.", |it| it.status.bytes as f64),

@@ -22,6 +22,9 @@ pub struct Status {
     pub workspaces: Vec<WorkspaceStatus>,
     /// The allowances that concern the caller.
     pub allowances: Vec<(Subject, Allowance)>,
+    /// Why the leader cannot use the checkpoint store, if it cannot.
+    #[serde(default)]
+    pub store_error: Option<String>,
 }
 
 /// A leader's work since it began to lead.
@@ -58,6 +61,9 @@ pub struct MachineStatus {
     pub avoided: Option<String>,
     /// Whether it holds any shard or any part of a plan.
     pub in_use: bool,
+    /// Whether it is down, and the masters are waiting for its shards. To end its agent then could lose steps, or a saved model.
+    #[serde(default)]
+    pub awaited: bool,
     /// Its agent's process.
     pub pid: u32,
     /// Bytes written to other machines, as of its last heartbeat.

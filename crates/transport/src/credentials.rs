@@ -100,6 +100,7 @@ pub fn retire_authorities(folder: &Path) -> Result<()> {
 /// The users who have credentials in `folder`, in order.
 pub fn users(folder: &Path) -> Vec<String> {
     let entries = fs::read_dir(folder.join("users")).into_iter().flatten().flatten();
+    let entries = entries.filter(|entry| entry.path().join(CERTIFICATE_FILE).exists());
     let mut names: Vec<_> = entries.filter_map(|entry| entry.file_name().into_string().ok()).collect();
     names.sort();
     names

@@ -25,6 +25,7 @@ from stepwise._session.connection import Connection
 from stepwise._session.forks import Fork
 from stepwise._session.remote import RemoteSession, connect
 from stepwise.errors import Error, LaunchError
+from stepwise.launch._forks import keep_from_forks
 from stepwise.launch._manager import Manager, Place, Request, Slot
 from stepwise.launch._nodes import LOG, Node, listen_host
 from stepwise.launch._plan import Machine, Plan
@@ -33,6 +34,8 @@ POLL_SECONDS = 0.1
 WATCH_SECONDS = 0.5
 ABSENCE_SECONDS = 20.0
 """How long the leader may miss a machine that the manager still thinks is running."""
+STORE_FAILING_SECONDS = 15.0
+"""How long the leader of a cluster that is starting may be unable to use its store."""
 
 
 class LaunchedCluster:
@@ -41,7 +44,7 @@ class LaunchedCluster:
     def __init__(self, plan: Plan, manager: Manager) -> None:
         self.data: Path = plan.data
         """Its folder. Each node's log is in `logs/`."""
-        self.store: str = plan.store
+        self.store: str = ""
         """Where its checkpoints go."""
         self.credentials: Path = plan.data / "credentials" / "users" / _user()
         """The launching user's credentials."""
@@ -54,6 +57,7 @@ class LaunchedCluster:
         self._ending: list[Slot] = []
         self._absent_seconds: dict[str, float] = {}
         self._answered_at: float | None = None
+        self._store_failing_since: float | None = None
         self._sessions: weakref.WeakSet[RemoteSession] = weakref.WeakSet()
         self._owner, self._cleanup = os.getpid(), contextlib.ExitStack()
         self._cleanup.callback(manager.close)
@@ -100,6 +104,7 @@ class LaunchedCluster:
     def _start(self) -> None:
         self._deadline = time.monotonic() + self._plan.patience
         self._claim_folder()
+        self.store = self._plan.settle_store()
         self._cleanup.callback(self._end_nodes)
         # One at a time, so that each can keep off the others' hosts.
         for index in range(self._plan.masters):
@@ -110,6 +115,7 @@ class LaunchedCluster:
             self._wait_until(master.locate)
             place = master.pin()
             self._addresses.append(f"{place.address}:{place.port}")
+        self._remove_former_masters()
         self.address = ",".join(self._addresses)
         self._connection = Connection(self.address, None, self.credentials)
         self._cleanup.callback(self._connection.close, wait=False)
@@ -118,6 +124,8 @@ class LaunchedCluster:
             command = functools.partial(self._agent_command, machine)
             self._agents[machine.name] = Node(self._manager, request, command)
         self._wait_until(self._is_ready)
+        # A new store has an identity only now.
+        self._plan.settle_store()
 
         stop = threading.Event()
         watcher = threading.Thread(target=self._watch, args=(stop,), name="stepwise-launch", daemon=True)
@@ -126,8 +134,8 @@ class LaunchedCluster:
         self._cleanup.callback(stop.set)
 
     def _claim_folder(self) -> None:
-        (self.data / "logs").mkdir(parents=True, exist_ok=True)
-        lock = self._cleanup.enter_context((self.data / "launch.lock").open("w"))
+        (self.data / "logs").mkdir(0o700, parents=True, exist_ok=True)
+        lock = self._cleanup.enter_context(keep_from_forks((self.data / "launch.lock").open("wb", 0)))
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -135,6 +143,13 @@ class LaunchedCluster:
         except OSError as error:  # Some parallel file systems are mounted without locks.
             LOG.warning("cannot lock %s, so take care not to launch twice in it: %s", self.data, error)
         self._ensure_credentials()
+
+    def _remove_former_masters(self) -> None:
+        """Their logs are about to go out of date, and could outvote this launch's in a later one."""
+        for folder in self.data.glob("master-[0-9]"):
+            if int(folder.name[-1]) >= self._plan.masters:
+                shutil.rmtree(folder.resolve())
+                folder.unlink(missing_ok=True)
 
     def _ensure_credentials(self) -> None:
         """The first are made in a draft, so that a launch that is killed meanwhile leaves none half made."""
@@ -192,18 +207,28 @@ class LaunchedCluster:
             node.advance()
         if any(node.started is None for node in self._nodes()):
             return False
-        machines = self._machines() or {}
+        if (status := self._status()) is None or not self._is_store_working(status["store_error"]):
+            return False
+        machines = {it["name"]: it for it in status["machines"]}
         return all(
             name in machines and machines[name]["up"] and all(task["up"] for task in machines[name]["tasks"])
             for name in self._agents
         )
 
-    def _machines(self) -> dict[str, Any] | None:
+    def _is_store_working(self, error: str | None) -> bool:
+        """Fails the launch with the leader's reason, once that has lasted."""
+        now = time.monotonic()
+        self._store_failing_since = (self._store_failing_since or now) if error else None
+        if now - (self._store_failing_since or now) > STORE_FAILING_SECONDS:
+            raise LaunchError(
+                f"the masters in {self.data} cannot use the checkpoint store {self.store}: {error}"
+            )
+        return not error
+
+    def _status(self) -> dict[str, Any] | None:
         """None if no leader says."""
         with contextlib.suppress(Error, TimeoutError):
-            return {
-                it["name"]: it for it in control.start_status(self._connection).result(timeout=2)["machines"]
-            }
+            return control.start_status(self._connection).result(timeout=2)
         return None
 
     def _watch(self, stop: threading.Event) -> None:
@@ -218,10 +243,10 @@ class LaunchedCluster:
         for node in filter(Node.has_ended, self._nodes()):
             self._replace(node, "has ended")
         # A manager takes minutes to notice a dead host, and never notices a frozen process.
-        if (machines := self._machines()) is None:
+        if (status := self._status()) is None:
             self._answered_at = None
         else:
-            self._replace_absent_agents(machines)
+            self._replace_absent_agents({it["name"]: it for it in status["machines"]})
         for node in self._nodes():
             node.advance()
         for slot in [slot for slot in self._ending if slot.has_ended()]:
@@ -238,9 +263,8 @@ class LaunchedCluster:
             if node.started is not None and not machines.get(name, {}).get("up")
         }
         for name, seconds in list(self._absent_seconds.items()):
-            # Its memory may hold the only copy of committed steps, so it gets as long as the masters give it.
-            has_shards = any(task["shard_bytes"] for task in machines.get(name, {}).get("tasks", ()))
-            if seconds > max(ABSENCE_SECONDS, self._plan.shard_grace if has_shards else 0):
+            # Rule: only the masters give a machine up. Its memory may hold the only sound copy of a model.
+            if seconds > ABSENCE_SECONDS and not machines.get(name, {}).get("awaited"):
                 self._replace(self._agents[name], "does not answer")
                 del self._absent_seconds[name]
 

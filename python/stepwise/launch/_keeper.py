@@ -7,6 +7,7 @@ with its launcher, however that dies.
 import json
 import os
 import random
+import signal
 import socket
 import subprocess
 import sys
@@ -31,10 +32,15 @@ def claim_port() -> socket.socket:
 
 
 def start(command: list[str], log: str) -> subprocess.Popen:
-    """Starts a node that the kernel will kill when the calling thread ends."""
+    """Starts a node that the kernel will kill when the calling thread ends, which must be the main one.
+
+    SIGTERM then no longer ends this process. It is the node's notice, which the node must be left to serve out.
+    """
     with open(log, "a") as output:
         command = [*command, f"--die-with={os.getpid()}"]
-        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        node = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+    signal.signal(signal.SIGTERM, lambda *_: node.terminate())
+    return node
 
 
 def main() -> int:

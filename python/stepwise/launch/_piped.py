@@ -11,6 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from stepwise.launch import _keeper
+from stepwise.launch._forks import keep_from_forks
 from stepwise.launch._manager import Place, Slot
 
 STOP_PATIENCE_SECONDS = 30
@@ -32,7 +33,7 @@ class PipedSlot(Slot):
                 start_new_session=True,
             )
         assert self._process.stdin and self._process.stdout
-        self._input, self._output = self._process.stdin, self._process.stdout
+        self._input, self._output = keep_from_forks(self._process.stdin), self._process.stdout
         os.set_blocking(self._output.fileno(), False)
         self._address_of, self._heard = address_of, b""
 

@@ -37,7 +37,7 @@ class Plan:
     machines: list[Machine]
     masters: int
     data: Path
-    store: str
+    store: str | None
     shard_grace: float
     config: str | None
     cpus_per_machine: int | None
@@ -67,6 +67,11 @@ class Plan:
         return cls(
             **fields | {"machines": list(map(machine, fields["machines"])), "data": Path(fields["data"])}
         )
+
+    def settle_store(self) -> str:
+        """Has the data folder remember its store, and gives the location. The folder must be locked."""
+        given = [f"--store={self.store}"] if self.store else []
+        return run_command("launch", "--plan", "--settle-store", f"--data={self.data}", *given).rstrip("\n")
 
     def cpus(self, machine: Machine) -> int:
         return self.cpus_per_machine or len(machine.parameter) + len(machine.compute)

@@ -10,7 +10,7 @@ use serde_json::json;
 use stepwise_coordinator::Settings;
 
 use super::python::Forwarded;
-use crate::local::{DEFAULT_DATA, Size};
+use crate::local::{DEFAULT_DATA, Folder, Size, absolute_location};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -39,7 +39,7 @@ pub struct Launch {
     /// A folder that every node sees, for credentials, logs and checkpoints. A later launch goes on from it
     #[arg(long, value_name = "FOLDER", default_value = DEFAULT_DATA)]
     data: PathBuf,
-    /// Where checkpoints go instead: a folder, or s3://BUCKET/PREFIX
+    /// Where checkpoints go instead: a folder, or s3://BUCKET/PREFIX. The data folder remembers it
     #[arg(long)]
     store: Option<String>,
     /// How long a shard may be unreachable before its workspace rolls back, and its machine is replaced
@@ -60,6 +60,9 @@ pub struct Launch {
     /// Only print the plan
     #[arg(long, hide = true)]
     plan: bool,
+    /// With --plan, record the store in the data folder instead, and print where it is
+    #[arg(long, hide = true, requires = "plan")]
+    settle_store: bool,
     /// Run this with STEPWISE_ADDRESS and STEPWISE_CREDENTIALS set, then stop [default: stay until Ctrl-C]
     #[arg(last = true)]
     command: Vec<OsString>,
@@ -68,18 +71,17 @@ pub struct Launch {
 impl Launch {
     pub fn run(self) -> anyhow::Result<()> {
         let data = absolute(&self.data)?;
-        let store = match self.store {
-            Some(url) if url.contains("://") => url.into(),
-            Some(folder) => absolute(folder)?,
-            None => data.join("store"),
-        };
+        if self.settle_store {
+            println!("{}", Folder::new(&data)?.settle_launch_store(self.store.as_deref())?);
+            return Ok(());
+        }
         let config = crate::config::named_in(&Vec::from_iter(std::env::args_os()));
         let plan = json!({
             "manager": self.manager,
             "machines": self.size.layout()?,
             "masters": self.masters,
             "data": data.to_string_lossy(),
-            "store": store.to_string_lossy(),
+            "store": self.store.as_deref().map(absolute_location).transpose()?,
             "config": config.map(absolute).transpose()?.as_deref().map(|path| path.to_string_lossy()),
             "shard_grace": self.shard_grace.unwrap_or(Settings::default().shard_grace).as_secs_f64(),
             "cpus_per_machine": self.cpus_per_machine,

@@ -14,7 +14,8 @@ use stepwise_node::{Forks, Invocation};
 use stepwise_protocol::client::Status;
 use stepwise_transport::Security;
 
-use super::folder::{DEFAULT_DATA, Folder, Record, has_moved, identity_of};
+use super::folder::{DEFAULT_DATA, Folder, Record};
+use super::known_store::KnownStore;
 use super::layout::{Machine, Size};
 use super::ports::Ports;
 use crate::process;
@@ -133,7 +134,7 @@ impl Cluster {
         let _lock = folder.lock()?;
         let record = settle_record(&folder, &options, machines, &mut ports)?;
         let mut cluster = Self {
-            store: record.tried_store.clone().or(record.store.clone()).unwrap_or_else(|| folder.own_store()),
+            store: record.store.location(&folder),
             offers: options.offers.sharing_memory(options.size.parameter_tasks, options.size.compute_tasks),
             node_credentials: record.tls.then(|| folder.ensure_credentials()).transpose()?,
             zones: options.zones.into(),
@@ -227,12 +228,11 @@ impl Cluster {
 
     /// Records the store's identity, unless that is known or the location has yet to prove itself.
     pub fn note_store_identity(&mut self) -> anyhow::Result<()> {
-        if self.record.store_identity.is_some() || self.record.tried_store.is_some() {
-            return Ok(());
+        if self.record.store.learn_identity(&self.folder) {
+            self.folder.write_record(&self.record)
+        } else {
+            Ok(())
         }
-        let Some(identity) = identity_of(&self.store) else { return Ok(()) };
-        self.record.store_identity = Some(identity);
-        self.folder.write_record(&self.record)
     }
 
     /// Starts one more machine, and gives its name.
@@ -328,17 +328,16 @@ fn settle_record(
     machines: Vec<Machine>,
     ports: &mut Ports,
 ) -> anyhow::Result<Record> {
-    let store = options.store.as_deref().map(absolute_location).transpose()?;
     let mut record = Record {
         masters: Vec::new(),
         tls: options.tls,
-        store,
-        tried_store: None,
-        store_identity: None,
+        store: KnownStore::default(),
         size: options.size.clone(),
         machines,
     };
-    if let Some(old) = folder.record()? {
+    let old = folder.record()?;
+    let is_old = old.is_some();
+    if let Some(old) = old {
         let masters = old.masters.len();
         ensure!(
             masters == usize::from(options.masters),
@@ -349,18 +348,7 @@ fn settle_record(
         }
         record.masters = old.masters;
         record.tls |= old.tls;
-        let known = if old.tried_store.is_some() { Some(folder.store()?) } else { old.store };
-        // Masters that have a log will use no store but its own, so another location has yet to prove itself.
-        if (0..masters).any(|index| folder.master(index).exists()) {
-            let known = known.clone().unwrap_or_else(|| folder.own_store());
-            record.store_identity = old.store_identity;
-            record.tried_store = record.store.take_if(|store| {
-                *store != known
-                    && !folder.is_own_store(store)
-                    && !has_moved(&known, old.store_identity, store)
-            });
-        }
-        record.store = record.store.or(known);
+        record.store = old.store;
         if old.size == record.size {
             record.machines = old.machines;
         }
@@ -371,16 +359,8 @@ fn settle_record(
         }
         record.masters = (0..options.masters).map(|_| ports.any()).collect::<anyhow::Result<_>>()?;
     }
-    // A copy of the data folder must not go on using the original's store.
-    record.store.take_if(|store| *store == folder.own_store() || folder.is_own_store(store));
+    let has_log = is_old && (0..record.masters.len()).any(|index| folder.master(index).exists());
+    record.store = record.store.settle(folder, options.store.as_deref(), has_log)?;
     folder.write_record(&record)?;
     Ok(record)
-}
-
-/// A store's location, in a form that means the same from any working directory.
-fn absolute_location(store: &str) -> std::io::Result<String> {
-    if store.contains("://") {
-        return Ok(store.into());
-    }
-    Ok(std::path::absolute(store)?.display().to_string())
 }

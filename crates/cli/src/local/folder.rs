@@ -2,40 +2,30 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, bail};
 use rustix::process::Pid;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stepwise_checkpoint::Store;
-use stepwise_protocol::StoreId;
 use stepwise_transport::credentials;
-use tokio::time::timeout;
 
+use super::known_store::{KnownStore, LAUNCH_RECORD};
 use super::layout::{Machine, Size};
 
 /// Where `up` keeps its cluster unless told otherwise.
 pub const DEFAULT_DATA: &str = "stepwise-data";
 /// The user that a local cluster under TLS comes with.
 const USER: &str = "local";
-/// How long a store may take to show that it is the one that a local cluster has moved to.
-const STORE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What has to be the same when the cluster starts again.
 #[derive(Serialize, Deserialize)]
 pub struct Record {
     pub masters: Vec<String>,
     pub tls: bool,
-    /// Where checkpoints go, unless that is the folder's own `store/`.
-    #[serde(default)]
-    pub(super) store: Option<String>,
-    /// Another location that the last start was given. It may have been a slip, or a store that was away.
-    #[serde(default)]
-    pub(super) tried_store: Option<String>,
-    /// The identity that the store has shown, by which it is told from others while it is away.
-    #[serde(default)]
-    pub(super) store_identity: Option<StoreId>,
+    #[serde(flatten)]
+    pub(super) store: KnownStore,
     pub(super) size: Size,
     /// Those that `size` gives, and any added since.
     pub(super) machines: Vec<Machine>,
@@ -73,31 +63,33 @@ impl Folder {
     }
 
     pub fn record(&self) -> anyhow::Result<Option<Record>> {
-        match fs::read(self.0.join("cluster.json")) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            bytes => {
-                serde_json::from_slice(&bytes?).with_context(|| format!("{self}/cluster.json is damaged"))
-            }
-        }
+        self.read("cluster.json")
     }
 
     pub(super) fn write_record(&self, record: &Record) -> anyhow::Result<()> {
-        let draft = self.0.join("cluster.json.new");
+        self.write("cluster.json", record)
+    }
+
+    pub(super) fn read<T: DeserializeOwned>(&self, name: &str) -> anyhow::Result<Option<T>> {
+        match fs::read(self.0.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            bytes => serde_json::from_slice(&bytes?).with_context(|| format!("{self}/{name} is damaged")),
+        }
+    }
+
+    pub(super) fn write(&self, name: &str, value: &impl Serialize) -> anyhow::Result<()> {
+        let draft = self.0.join(format!("{name}.new"));
         let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(record)?)?;
+        file.write_all(&serde_json::to_vec_pretty(value)?)?;
         file.sync_all()?;
-        fs::rename(draft, self.0.join("cluster.json"))?;
+        fs::rename(draft, self.0.join(name))?;
         Ok(File::open(&self.0)?.sync_all()?)
     }
 
     /// Where the cluster's store was last found.
     pub fn store(&self) -> anyhow::Result<String> {
-        let Some(record) = self.record()? else { return Ok(self.own_store()) };
-        let store = record.store.unwrap_or_else(|| self.own_store());
-        Ok(record
-            .tried_store
-            .filter(|tried| has_moved(&store, record.store_identity, tried))
-            .unwrap_or(store))
+        let known = self.record()?.map(|record| record.store).or(self.read(LAUNCH_RECORD)?);
+        Ok(known.unwrap_or_default().last_found(self))
     }
 
     pub(super) fn own_store(&self) -> String {
@@ -142,7 +134,7 @@ impl Folder {
     }
 
     pub fn open_log(&self, name: &str) -> std::io::Result<File> {
-        fs::create_dir_all(self.0.join("logs"))?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join("logs"))?;
         File::options().create(true).append(true).open(self.log(name))
     }
 
@@ -152,26 +144,6 @@ impl Folder {
         let lines: Vec<_> = text.lines().collect();
         lines[lines.len().saturating_sub(12)..].join("\n")
     }
-}
-
-/// Whether there is a store at the location `to`, and the one at `from` is not known to be another. If that is away,
-/// it counts as having the identity that it has `shown`.
-pub(super) fn has_moved(from: &str, shown: Option<StoreId>, to: &str) -> bool {
-    identity_of(to).is_some_and(|found| identity_of(from).or(shown).is_none_or(|known| known == found))
-}
-
-/// None unless there is a store at the location, and it answers.
-pub(super) fn identity_of(location: &str) -> Option<StoreId> {
-    let ask = || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
-        let asked =
-            async { timeout(STORE_PATIENCE, Store::open(location).ok()?.shown_identity()).await.ok()?.ok()? };
-        let identity = runtime.block_on(asked);
-        runtime.shutdown_background();
-        identity.map(|identity| identity.store)
-    };
-    // The caller may be in a runtime of its own.
-    std::thread::scope(|scope| scope.spawn(ask).join().ok()?)
 }
 
 impl std::fmt::Display for Folder {

@@ -4,11 +4,13 @@
 
 mod cluster;
 mod folder;
+mod known_store;
 mod layout;
 mod ports;
 mod supervisor;
 
 pub use cluster::{Cluster, Description, Options};
 pub use folder::{DEFAULT_DATA, Folder};
+pub use known_store::absolute_location;
 pub use layout::Size;
 pub use supervisor::{Supervision, supervise};

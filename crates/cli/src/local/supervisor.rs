@@ -96,7 +96,10 @@ async fn wait_until_up(cluster: &mut Cluster) -> anyhow::Result<()> {
             None => continue,
             Some(Ok(Reply::Status(status))) => match cluster.unready(&status).as_slice() {
                 [] => return cluster.note_store_identity(),
-                names => format!("still waiting for {}", names.join(", ")),
+                names => status
+                    .store_error
+                    .clone()
+                    .unwrap_or_else(|| format!("still waiting for {}", names.join(", "))),
             },
             Some(other) => format!("{other:?}"),
         };

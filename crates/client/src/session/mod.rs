@@ -287,7 +287,10 @@ impl Session {
     pub fn received(&mut self, now: Duration, from: LinkId, call: CallId, mut outcome: Outcome) {
         stepwise_protocol::client::spell_out(&mut outcome);
         if let Ok(Reply::Masters(masters)) = outcome {
-            return masters.into_iter().for_each(|address| self.search.learn(address));
+            if self.link.as_ref().is_some_and(|link| link.id == from) {
+                self.search.learn_all(masters, &mut self.outputs);
+            }
+            return;
         }
         if let Err(Error::NotLeader(leader)) = outcome {
             leader.into_iter().for_each(|address| self.search.learn(address));
@@ -295,6 +298,11 @@ impl Session {
         }
         self.receiving(now, from);
         let Some(link) = self.link.as_mut().filter(|link| link.id == from) else {
+            if let Ok(Reply::Progress(Progress { cluster: Some(cluster), .. })) = outcome
+                && !self.search.accepts(from, *cluster, &mut self.outputs)
+            {
+                return self.link_failed(now, from, "it leads another cluster", false);
+            }
             return self.adopt(now, from);
         };
         match call {
@@ -502,7 +510,7 @@ impl Session {
             Ok(Reply::Opened { generation, identity, masters }) => {
                 self.workspace = Some(identity);
                 self.generation.get_or_insert(generation);
-                masters.into_iter().for_each(|address| self.search.learn(address));
+                self.search.learn_all(masters, &mut self.outputs);
                 self.link.iter_mut().for_each(|link| link.open = true);
                 self.account.note_opened(now);
                 self.calls.link_opened(now);

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use stepwise_protocol::client::Request;
+use stepwise_protocol::StoreId;
+use stepwise_protocol::client::{ClusterIdentity, Request};
 
 use super::{LinkId, Output, PING};
 
@@ -27,6 +28,10 @@ struct Master {
 pub(super) struct Search {
     masters: BTreeMap<String, Master>,
     links: u64,
+    /// The masters that a leader last listed. Any other address was given by the user, or in a redirect.
+    listed: Vec<String>,
+    /// The store of the cluster that was last joined.
+    store: Option<StoreId>,
 }
 
 impl Search {
@@ -34,6 +39,8 @@ impl Search {
         Self {
             masters: addresses.into_iter().map(|address| (address, Master::default())).collect(),
             links: 0,
+            listed: Vec::new(),
+            store: None,
         }
     }
 
@@ -41,6 +48,37 @@ impl Search {
         if self.masters.len() < MAX_ADDRESSES {
             self.masters.entry(address).or_default();
         }
+    }
+
+    /// Takes a leader's list of all the masters, and forgets those that have left it.
+    pub(super) fn learn_all(&mut self, masters: Vec<String>, out: &mut VecDeque<Output>) {
+        if masters.is_empty() {
+            return;
+        }
+        for gone in self.listed.iter().filter(|address| !masters.contains(address)) {
+            out.extend(self.masters.remove(gone).and_then(|master| master.inquiry).map(Output::Close));
+        }
+        masters.iter().for_each(|address| self.learn(address.clone()));
+        self.listed = masters;
+    }
+
+    /// Takes the cluster that has answered an inquiry as the one to use, unless it is a stranger.
+    ///
+    /// Rule: a cluster is known by its store, and never by one address. Another takes its place only by having most of its addresses.
+    pub(super) fn accepts(
+        &mut self,
+        inquiry: LinkId,
+        cluster: ClusterIdentity,
+        out: &mut VecDeque<Output>,
+    ) -> bool {
+        let shared = self.listed.iter().filter(|address| cluster.masters.contains(address)).count();
+        let is_accepted = self.masters.values().any(|master| master.inquiry == Some(inquiry))
+            && (self.store.is_none() || self.store == cluster.store || 2 * shared > self.listed.len());
+        if is_accepted {
+            self.store = cluster.store.or(self.store);
+            self.learn_all(cluster.masters, out);
+        }
+        is_accepted
     }
 
     /// Asks each master that is due, except the one at `skip`.

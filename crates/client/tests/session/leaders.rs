@@ -133,3 +133,18 @@ fn a_save_that_faults_have_worn_out_does_not_blame_the_store() {
         assert!(error.contains(cause), "{error}");
     }
 }
+
+#[test]
+fn another_cluster_is_followed_only_if_it_has_most_of_the_masters_addresses() {
+    let mut world = World::new();
+    for (leader, store, masters, is_followed) in
+        [("b", 1, "abc", true), ("c", 2, "c", false), ("a", 1, "abc", true), ("c", 2, "abc", true)]
+    {
+        let (store, masters) =
+            (Some(stepwise_protocol::StoreId(store)), masters.chars().map(String::from).collect());
+        (world.leader, world.cluster) = (leader, Some(ClusterIdentity { store, masters }));
+        world.call(Request::Pin);
+        world.pass(2);
+        assert_eq!(world.seen.drain(..).any(|(.., it)| matches!(it, Request::Open(_))), is_followed);
+    }
+}

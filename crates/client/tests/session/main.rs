@@ -15,7 +15,7 @@ use stepwise_client::session::{Identity, Limits, LinkId, Outcome, Output, Sessio
 use stepwise_graph::{Graph, Step};
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
-    CallId, CompiledId, Error, FIRST_UNASKED_PING, Progress, Reply, Request, SessionId, Work,
+    CallId, ClusterIdentity, CompiledId, Error, FIRST_UNASKED_PING, Progress, Reply, Request, SessionId, Work,
 };
 use stepwise_protocol::deadline::{Cause, Scope, Stalls};
 use stepwise_protocol::parcel::DepotRequest;
@@ -27,6 +27,8 @@ struct World {
     session: Session,
     now: Duration,
     leader: &'static str,
+    /// What the leader says of its cluster.
+    cluster: Option<ClusterIdentity>,
     frozen: Vec<&'static str>,
     compile_outcome: Outcome,
     open_refusal: Option<Error>,
@@ -62,6 +64,7 @@ impl World {
             session,
             now: Duration::ZERO,
             leader: "a",
+            cluster: None,
             frozen: vec![],
             compile_outcome: Ok(Reply::Done),
             open_refusal: None,
@@ -105,7 +108,8 @@ impl World {
                 let on_store = |progress: Option<Duration>| Work::Store(progress.map(|at| self.now - at));
                 let work = self.store_progress.map_or(Work::Machines, on_store);
                 let stalls = self.stalls.clone();
-                Some(Ok(Reply::Progress(Progress { work, stalls, now: self.now, arriving: None })))
+                let cluster = self.cluster.clone().map(Box::new);
+                Some(Ok(Reply::Progress(Progress { work, stalls, now: self.now, arriving: None, cluster })))
             }
             Request::Compile(..) => Some(self.compile_outcome.clone()),
             Request::Recompile(..) => Some(self.compile_outcome.clone().map(|_| Reply::Done)),

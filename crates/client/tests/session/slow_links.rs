@@ -8,7 +8,7 @@ use stepwise_program::Placer;
 use stepwise_protocol::client::{
     ArrivingSteps, CallId, CompiledId, FIRST_UNASKED_PING, Progress, Reply, Request, Work,
 };
-use stepwise_protocol::deadline::{Cause, Scope, Stalls};
+use stepwise_protocol::deadline::{Cause, Scope};
 use stepwise_tensor::{DType, Tensor};
 
 use super::{World, committed, unknown};
@@ -107,7 +107,7 @@ fn outcome_with_unasked_pings(
 
 #[test]
 fn unasked_pings_vouch_for_a_step_as_of_when_they_were_answered() {
-    let well = |now| Progress { work: Work::Machines, stalls: Stalls::default(), now, arriving: None };
+    let well = |now| Progress { work: Work::Machines, now, ..Progress::default() };
     assert_eq!(outcome_with_unasked_pings(60, |_, time| well(time)), None);
     let long_on_their_way = |_, time| well(time / 100);
     assert_eq!(outcome_with_unasked_pings(30, long_on_their_way), Some(unknown("large")));

@@ -113,7 +113,7 @@ pub(crate) fn best_placed(discovery: &Discovery) -> &PeerStatus {
     best(discovery).map_or(&discovery.peer_statuses[0], |(holder, _)| holder)
 }
 
-/// The voters that do not answer, if some master waits and too few run to admit it; and whether the operator's word would keep
+/// The masters that are awaited and do not answer, if some master waits and too few run to admit it; and whether the operator's word would keep
 /// the log. It is only advice.
 pub(crate) fn standstill(discovery: &Discovery) -> Option<(BTreeSet<String>, bool)> {
     let history_of = |one: &PeerStatus| match &one.stage {
@@ -134,8 +134,11 @@ pub(crate) fn standstill(discovery: &Discovery) -> Option<(BTreeSet<String>, boo
     let latest = discovery.peer_statuses.iter().max_by_key(|one| (history_of(one), last_of(one)))?;
     let voters = voters_of(latest);
     let present = || voters.iter().filter_map(|address| discovery.at(address));
-    let absent: BTreeSet<_> =
-        voters.iter().filter(|address| discovery.at(address).is_none()).cloned().collect();
+    let is_absent = |address: &String| discovery.at(address).is_none();
+    let mut absent: BTreeSet<_> = voters.iter().filter(|address| is_absent(address)).cloned().collect();
+    if absent.is_empty() {
+        absent.extend(bootstrap(discovery, &[]).err().into_iter().flatten().filter(is_absent));
+    }
     let can_elect = present().filter(|one| one.running().is_some()).count() * 2 > voters.len();
     let is_stuck =
         discovery.leader().is_none() && !can_elect && !absent.is_empty() && waiting(discovery).count() > 0;

@@ -62,6 +62,15 @@ fn the_operators_word_keeps_the_log_only_if_most_members_have_theirs() {
 }
 
 #[test]
+fn a_master_that_was_resumed_alone_says_whom_it_waits_for() {
+    let mut resumed = holder('a', (2, 2, 9), "a");
+    let Stage::Waiting(Some(log)) = &mut resumed.stage else { panic!() };
+    log.member_slots = member_slots("abc");
+    let discovery = Discovery { peer_statuses: vec![resumed], silent: Vec::new() };
+    assert_eq!(standstill(&discovery), Some((member_slots("bc"), true)));
+}
+
+#[test]
 fn the_best_log_says_who_the_members_are() {
     let [a, b, c] =
         [holder('a', (1, 2, 9), "abc"), holder('b', (1, 2, 20), "abd"), holder('c', (1, 2, 9), "abc")];

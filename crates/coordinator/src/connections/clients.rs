@@ -7,7 +7,8 @@ use stepwise_ledger::manifest::{new_folder, stem_of_folder, stem_of_name};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{
-    Allowance, CallId, Error, FIRST_UNASKED_PING, NEWS, Open, Progress, Reply, Request, Subject, Work,
+    Allowance, CallId, ClusterIdentity, Error, FIRST_UNASKED_PING, NEWS, Open, Progress, Reply, Request,
+    Subject, Work,
 };
 
 use super::client::{Binding, Client};
@@ -131,7 +132,11 @@ impl Coordinator {
             }),
             Binding::None | Binding::Opening(..) | Binding::Unshared(_) => None,
         };
-        let mut progress = progress.unwrap_or_else(|| Progress { now: self.cx.now, ..Progress::default() });
+        let mut progress = progress.unwrap_or_else(|| {
+            let cluster =
+                ClusterIdentity { store: self.cx.ledger.store, masters: self.cx.leadership.masters.clone() };
+            Progress { now: self.cx.now, cluster: Some(cluster.into()), ..Progress::default() }
+        });
         if self.durability.holds_request(&self.cx, connection) {
             progress.work = Work::Store(None);
         }

@@ -1,8 +1,11 @@
 //! The cluster as its leader sees it.
 
+use std::collections::BTreeMap;
+
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{LeaderLoad, MachineStatus, Status, Subject, TaskStatus, WorkspaceStatus};
 
+use super::client::Binding;
 use crate::Coordinator;
 
 impl Coordinator {
@@ -26,12 +29,14 @@ impl Coordinator {
             machines: self.machine_statuses(),
             allowances: allowances.map(|(subject, allowance)| (subject.clone(), allowance.clone())).collect(),
             workspaces,
+            store_error: self.cx.store_error.clone(),
         }
     }
 
     fn machine_statuses(&self) -> Vec<MachineStatus> {
         let cx = &self.cx;
         let (used, reserve, in_use) = (cx.shard_bytes(), cx.reserve(), cx.machines_in_use());
+        let awaited = crate::shards::awaited_machines(cx);
         let statuses = cx.machines().map(|(id, entry)| {
             let machine = &cx.members.machines[id.index()];
             let tasks = (0..).zip(&entry.tasks).map(|(index, spec)| {
@@ -56,6 +61,7 @@ impl Coordinator {
                 draining: cx.is_draining(id),
                 avoided: cx.health.straggler(id).map(ToString::to_string),
                 in_use: in_use.contains(&id),
+                awaited: awaited.contains(&id),
                 pid: machine.health.pid,
                 sent_bytes: machine.health.sent_bytes,
                 received_bytes: machine.health.received_bytes,
@@ -67,8 +73,23 @@ impl Coordinator {
 
     pub(crate) fn workspace_statuses(&self, user: Option<&str>) -> Vec<WorkspaceStatus> {
         let open = self.cx.ledger.workspaces.iter().filter(|(_, state)| state.metadata.admits(user));
+        let mut waiting = BTreeMap::<_, usize>::new();
+        for client in self.clients.values().filter(|client| client.unanswered > 0) {
+            let id = match &client.binding {
+                Binding::Session(id, _) => Some(*id),
+                Binding::Opening(_, open, _) => self.cx.ledger.workspace_named(&open.workspace),
+                Binding::None | Binding::Unshared(_) => None,
+            };
+            *waiting.entry(id).or_default() += client.unanswered;
+        }
         let statuses = open.map(|(id, state)| {
             let metadata = &state.metadata;
+            // A job that a fault has stopped may be waiting in any kind of call.
+            let is_held_up = || {
+                self.cx.store_error.is_some()
+                    || !self.workspaces[id].shards().out_of_reach(&self.cx).is_empty()
+            };
+            let held_up = waiting.get(&Some(*id)).copied().filter(|_| is_held_up()).unwrap_or(0);
             WorkspaceStatus {
                 name: metadata.name.clone(),
                 owner: metadata.owner.clone().unwrap_or_default(),
@@ -76,7 +97,7 @@ impl Coordinator {
                 epoch: state.epoch,
                 priority: self.cx.priority(*id),
                 plans: self.cx.installs.values().filter(|owner| *owner == id).count() as u32,
-                pending: self.workspaces[id].steps().pending_steps() as u32,
+                pending: self.workspaces[id].steps().pending_steps().max(held_up) as u32,
                 checkpoint: metadata.base().map(|base| metadata.summary_of(base)),
                 lost_steps: state.lost_steps(),
                 bytes: metadata.bytes(),

@@ -8,7 +8,7 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::saving::{Repair, Saving};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_planner::Cluster;
-use stepwise_program::Homes;
+use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::client::Error;
 use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 
@@ -215,6 +215,28 @@ fn is_irreplaceable(WorkspaceState { metadata, saving, .. }: &WorkspaceState, sh
     reloads_others
         || *saving.repair() == Repair::Unassessed
         || saving.has_damaged_rows(metadata, shard.variable, entry.sharding().range(shard.index))
+}
+
+/// The machines that are down with a shard that has not been given up, whether or not there is room for it elsewhere.
+pub fn awaited_machines(cx: &Context) -> BTreeSet<MachineId> {
+    let is_down = |task: &TaskId| cx.members.connection(task.machine).is_none();
+    let mut awaited = BTreeSet::new();
+    if !cx.shard_bytes().keys().any(is_down) {
+        return awaited;
+    }
+    for state in cx.ledger.workspaces.values() {
+        let is_undecided = state.is_doubted && !cx.fence.is_checked();
+        for (&variable, entry) in state.metadata.catalog.iter() {
+            let is_awaited = |&(index, task): &(u32, TaskId)| {
+                is_down(&task)
+                    && (is_undecided
+                        || !cx.is_given_up(task, false)
+                        || is_irreplaceable(state, ShardId { variable, index }))
+            };
+            awaited.extend(entry.holdings().filter(is_awaited).map(|(_, task)| task.machine));
+        }
+    }
+    awaited
 }
 
 /// The variables that need homes and may be given them now, in the order of their workspaces.

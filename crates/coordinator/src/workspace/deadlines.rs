@@ -31,7 +31,7 @@ impl Workspace {
     /// Tells a client what its calls are waiting for.
     pub fn progress(&self, cx: &Context, connection: ConnectionId) -> Progress {
         let stalls = self.accounts.report(connection);
-        Progress { work: self.work_of(cx, connection), stalls, now: cx.now, arriving: None }
+        Progress { work: self.work_of(cx, connection), stalls, now: cx.now, ..Progress::default() }
     }
 
     /// Notes why some calls cannot go on yet. Large loads are left to `store_waits`, which sees how far they get.

@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicU64;
 
 use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::mm::{MprotectFlags, mprotect};
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 use super::mapping::{HUGE_PAGE_BYTES, Mapping};
@@ -20,6 +21,8 @@ use super::signals::{GROUP_TASKS, Group};
 const MOST_SEGMENT_BYTES: usize = 16 << 40;
 /// The most address space that one process has in its machine's shared memory.
 const MOST_REGION_BYTES: usize = 64 << 30;
+/// The least that it has, under a limit on file size or address space.
+const LEAST_REGION_BYTES: usize = 8 << 30;
 /// The start of each region holds its owner's [`Heartbeat`], and then a task's ring. Its tensors follow.
 const HEADER_BYTES: usize = (size_of::<Heartbeat>() + size_of::<Ring>()).next_multiple_of(4 << 10);
 /// Tasks that run one program put each tensor at the same place in their regions. An agent reads them side by side, and
@@ -36,6 +39,30 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// The largest regions that the process's limits allow.
+    fn within_limits(regions: usize) -> io::Result<Self> {
+        let region_bytes = MOST_REGION_BYTES.min(MOST_SEGMENT_BYTES / regions.next_power_of_two());
+        let mut layout = Self { regions, region_bytes };
+        // Half of the addresses are left for everything else.
+        for (resource, factor, name) in
+            [(Resource::Fsize, 1, "file size (ulimit -f)"), (Resource::As, 2, "address space (ulimit -v)")]
+        {
+            let limit = getrlimit(resource).current.unwrap_or(u64::MAX);
+            while let needed = factor * layout.signals().end as u64
+                && needed > limit
+            {
+                if layout.region_bytes <= LEAST_REGION_BYTES {
+                    return Err(io::Error::other(format!(
+                        "the limit on {name} is too low for the machine's shared memory, which is sparse. Raise it to {} GiB",
+                        needed.div_ceil(1 << 30)
+                    )));
+                }
+                layout.region_bytes /= 2;
+            }
+        }
+        Ok(layout)
+    }
+
     /// Where the signals are, after the last region. There are fewer tasks than regions.
     fn signals(&self) -> Range<usize> {
         let start = self.regions * self.region_bytes;
@@ -72,8 +99,7 @@ impl Segment {
     /// A new segment. The caller owns region 0.
     pub fn create(regions: usize) -> io::Result<Arc<Self>> {
         let file = File::from(memfd_create("stepwise", MemfdFlags::CLOEXEC)?);
-        let region_bytes = MOST_REGION_BYTES.min(MOST_SEGMENT_BYTES / regions.next_power_of_two());
-        let layout = Layout { regions, region_bytes };
+        let layout = Layout::within_limits(regions)?;
         file.set_len(layout.signals().end as u64)?;
         Self::map(file, layout, 0)
     }

@@ -20,6 +20,18 @@ pub struct Progress {
     pub now: Duration,
     /// Only an unasked answer has this, and only while a shard is out of reach.
     pub arriving: Option<ArrivingSteps>,
+    /// Only a connection that has no session is told this.
+    #[serde(default)]
+    pub cluster: Option<Box<ClusterIdentity>>,
+}
+
+/// What tells a leader's cluster from another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterIdentity {
+    /// Its store, once it has found that. Unlike the log's identity, this outlasts the loss of all the masters.
+    pub store: Option<crate::StoreId>,
+    /// Every master's address.
+    pub masters: Vec<String>,
 }
 
 /// What stalls the steps that are still on their way to the leader. Only the client knows which steps those are.

@@ -28,6 +28,8 @@ pub fn checkpoint_contents(
         source.choose_checkpoint(checkpoint.as_deref()).map_err(|why| Error::Checkpoint(about(why)))?;
     let variables = state.variables.values().map(|saved| {
         let &Variable { ref name, dtype, ref shape, shards, copies, .. } = &saved.declaration.variable;
+        // A later graph may have asked for more copies, which only the catalog records.
+        let copies = source.variable(name).map_or(copies, |(_, entry)| copies.max(entry.copies));
         SavedVariableInfo { name: name.clone(), dtype, shape: shape.clone(), shards, copies }
     });
     Ok(CheckpointContents { checkpoint: source.summary_of(state), variables: variables.collect() })

@@ -1,0 +1,124 @@
+//! The store that a data folder remembers, for `stepwise up` and `stepwise launch` alike.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+use stepwise_checkpoint::Store;
+use stepwise_protocol::StoreId;
+use tokio::time::timeout;
+
+use super::folder::Folder;
+
+/// How long a store may take to show that it is the one that a data folder remembers.
+const STORE_PATIENCE: Duration = Duration::from_secs(10);
+/// The file in which a launch keeps its [`KnownStore`].
+pub(super) const LAUNCH_RECORD: &str = "launch.json";
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct KnownStore {
+    /// Where checkpoints go, unless that is the folder's own `store/`.
+    store: Option<String>,
+    /// Another location that the last start was given. It may have been a slip, or a store that was away.
+    tried_store: Option<String>,
+    /// The identity that the store has shown, by which it is told from others while it is away.
+    store_identity: Option<StoreId>,
+}
+
+impl KnownStore {
+    /// What to remember of a start that may have been `given` a location.
+    pub fn settle(self, folder: &Folder, given: Option<&str>, has_log: bool) -> std::io::Result<Self> {
+        let known = self.last_found(folder);
+        let mut settled = Self { store: given.map(absolute_location).transpose()?, ..Self::default() };
+        // Masters that have a log will use no store but its own, so another location has yet to prove itself.
+        if has_log {
+            settled.store_identity = self.store_identity;
+            settled.tried_store = settled.store.take_if(|store| {
+                *store != known
+                    && !folder.is_own_store(store)
+                    && !has_moved(&known, self.store_identity, store)
+            });
+        }
+        // A copy of the data folder must not go on using the original's store.
+        settled.store =
+            settled.store.or(Some(known)).filter(|it| *it != folder.own_store() && !folder.is_own_store(it));
+        Ok(settled)
+    }
+
+    /// The location to give the masters.
+    pub fn location(&self, folder: &Folder) -> String {
+        self.tried_store.clone().or(self.store.clone()).unwrap_or_else(|| folder.own_store())
+    }
+
+    pub fn last_found(&self, folder: &Folder) -> String {
+        let store = self.store.clone().unwrap_or_else(|| folder.own_store());
+        self.tried_store
+            .clone()
+            .filter(|tried| has_moved(&store, self.store_identity, tried))
+            .unwrap_or(store)
+    }
+
+    /// Asks for the store's identity, unless that is known or the location has yet to prove itself. Says whether there is news.
+    pub fn learn_identity(&mut self, folder: &Folder) -> bool {
+        if self.store_identity.is_some() || self.tried_store.is_some() {
+            return false;
+        }
+        self.store_identity = identity_of(&self.location(folder));
+        self.store_identity.is_some()
+    }
+}
+
+impl Folder {
+    /// Records the store of a launch, which holds the folder's lock, and gives its location.
+    ///
+    /// A launch with fewer masters may begin a new log, which would take any store. So this, too, refuses all but the folder's own.
+    pub fn settle_launch_store(&self, given: Option<&str>) -> anyhow::Result<String> {
+        let (known, has_log) = (self.read::<KnownStore>(LAUNCH_RECORD)?, self.master(0).exists());
+        // Earlier releases recorded nothing, so all that is known of their store is that it exists.
+        let is_unrecorded = has_log && known.is_none();
+        let known = known.unwrap_or_default();
+        let is_bound = has_log && known.store_identity.is_some();
+        let mut known = known.settle(self, given, is_bound)?;
+        let location = known.location(self);
+        let is_own = |found| known.store_identity.is_none_or(|own| own == found);
+        ensure!(
+            !(is_bound || is_unrecorded && given.is_none()) || identity_of(&location).is_some_and(is_own),
+            "the checkpoint store of the cluster in {self} is not at {location}, or cannot be read. Mount it, or name it with --store. \
+             To begin with another store, choose other --data"
+        );
+        if has_log {
+            known.learn_identity(self);
+        }
+        self.write(LAUNCH_RECORD, &known)?;
+        Ok(location)
+    }
+}
+
+/// A store's location, in a form that means the same from any working directory.
+pub fn absolute_location(store: &str) -> std::io::Result<String> {
+    if store.contains("://") {
+        return Ok(store.into());
+    }
+    Ok(std::path::absolute(store)?.display().to_string())
+}
+
+/// Whether there is a store at the location `to`, and the one at `from` is not known to be another. If that is away,
+/// it counts as having the identity that it has `shown`.
+fn has_moved(from: &str, shown: Option<StoreId>, to: &str) -> bool {
+    identity_of(to).is_some_and(|found| identity_of(from).or(shown).is_none_or(|known| known == found))
+}
+
+/// None unless there is a store at the location, and it answers.
+fn identity_of(location: &str) -> Option<StoreId> {
+    let ask = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+        let asked =
+            async { timeout(STORE_PATIENCE, Store::open(location).ok()?.shown_identity()).await.ok()?.ok()? };
+        let identity = runtime.block_on(asked);
+        runtime.shutdown_background();
+        identity.map(|identity| identity.store)
+    };
+    // The caller may be in a runtime of its own.
+    std::thread::scope(|scope| scope.spawn(ask).join().ok()?)
+}

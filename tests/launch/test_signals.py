@@ -1,0 +1,113 @@
+"""A launcher passes signals on, and leaves it to the masters to give a machine up."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import signals
+from launches import agent_pid, counting, eventually, lose_agent, nodes_of
+from test_launcher import launch
+
+import stepwise as sw
+from harness import folders
+from stepwise._local import executable
+
+SRUN = '#!/bin/sh\nwhile [ "${1#--}" != "$1" ]; do shift; done\nSLURMD_NODENAME=127.0.0.1 exec "$@"\n'
+SAVES_WHEN_INTERRUPTED = """
+import os, signal, sys, time
+import stepwise as sw
+
+for number in (signal.SIGINT, signal.SIGTERM):
+    signal.signal(number, signal.default_int_handler)
+session = sw.connect(os.environ["STEPWISE_ADDRESS"], "job")
+session.write(sw.Graph().variable("w", ()), 1.0)
+try:
+    print("training", flush=True)
+    time.sleep(600)
+except KeyboardInterrupt:
+    time.sleep(1)
+    session.save()
+    sys.exit(7)
+"""
+FORKS = """
+import os, time
+import stepwise as sw
+
+cluster = sw.launch.slurm(data=os.getcwd(), parameter_tasks=1, compute_tasks=1)
+if not os.fork():
+    print("forked", flush=True)
+time.sleep(600)
+"""
+
+
+@pytest.fixture
+def start(tmp_path):
+    """Starts a program in a group of its own, with a stand-in for Slurm, and waits for its first line."""
+    for name, text in {"srun": SRUN, "scontrol": "#!/bin/sh\n"}.items():
+        (tmp_path / name).write_text(text)
+        (tmp_path / name).chmod(0o755)
+    environment, started = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}, []
+
+    def start(*command):
+        process = subprocess.Popen(
+            command, cwd=tmp_path, env=environment, stdout=subprocess.PIPE, process_group=0
+        )
+        started.append(process)
+        assert process.stdout.readline()
+        return process
+
+    yield start
+    for process in started:
+        with process, contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize(("send", "number"), [(os.killpg, signal.SIGINT), (os.kill, signal.SIGTERM)])
+def test_an_interrupted_command_keeps_its_cluster_until_it_has_saved(start, send, number):
+    size = "--parameter-tasks=1", "--compute-tasks=1"
+    launcher = start(
+        executable(), "launch", "slurm", *size, "--", sys.executable, "-c", SAVES_WHEN_INTERRUPTED
+    )
+    send(launcher.pid, number)
+    assert launcher.wait(180) == 7
+
+
+def test_a_forked_child_does_not_keep_a_killed_launchers_cluster(start, tmp_path):
+    launcher = start(sys.executable, "-c", FORKS)
+    assert nodes_of(tmp_path)
+    launcher.kill()
+    eventually(lambda: not nodes_of(tmp_path))
+    launch(tmp_path).close()
+
+
+def test_sigterm_to_a_machines_job_drains_it(tmp_path):
+    with launch(tmp_path, machines=4, parameter_tasks=2, compute_tasks=2) as cluster:
+        step = counting(cluster.session())
+        step.run()
+        holder = next(it for it in cluster.status()["machines"] if it["tasks"][0]["shard_bytes"])
+        keeper = int(Path(f"/proc/{holder['pid']}/stat").read_text().rpartition(") ")[2].split()[1])
+        os.kill(keeper, signal.SIGTERM)
+        eventually(lambda: holder["pid"] not in nodes_of(tmp_path))
+        step.run()
+        assert step.session.read("counts").tolist() == [2] * 8
+
+
+def test_a_machine_with_the_only_sound_copy_outlives_its_grace(tmp_path, monkeypatch):
+    monkeypatch.setattr("stepwise.launch._cluster.ABSENCE_SECONDS", 2)
+    with launch(tmp_path, machines=2, shard_grace=2) as cluster:
+        session = cluster.session()
+        session.compile(updates=sw.Graph().variable("table", (65536, 4), "int64", shards=1).add(1)).run()
+        session.save()
+        part = max(folders.entries(cluster.store, "**/*"), key=lambda path: path.stat().st_size)
+        part.write_bytes(part.read_bytes()[:-100] + bytes(range(100)))
+        assert session.scrub()
+        signals.send(holder := agent_pid(cluster, "machine-0"), signal.SIGSTOP)
+        eventually(lambda: agent_pid(cluster, "machine-0") is None)
+        # A machine with no shards that freezes later is replaced first.
+        lose_agent(cluster, "machine-1", lambda pid: signals.send(pid, signal.SIGSTOP))
+        signals.send(holder, signal.SIGCONT)
+        assert session.read("table").min() == 1
