@@ -117,7 +117,8 @@ class LaunchedCluster:
             self._addresses.append(f"{place.address}:{place.port}")
         self._remove_former_masters()
         self.address = ",".join(self._addresses)
-        self._connection = Connection(self.address, None, self.credentials)
+        # A user is told nothing until the leader has read the revocations from its store.
+        self._connection = Connection(self.address, None, self.data / "credentials" / "node")
         self._cleanup.callback(self._connection.close, wait=False)
         for machine in self._plan.machines:
             request = Request(machine.name, self._plan.cpus(machine), self._log(machine.name))

@@ -1,7 +1,7 @@
 //! Every call ends in time, whether its leader is slow, frozen, replaced or gone.
 
 use stepwise_protocol::Generation;
-use stepwise_protocol::client::{CallId, Error, Reply, Request};
+use stepwise_protocol::client::{CallId, ClusterIdentity, Error, Reply, Request};
 
 use super::{World, committed, unknown};
 
