@@ -17,7 +17,7 @@ ECHO_SECONDS = 0.5
 
 
 def wait_for(process: subprocess.Popen[bytes]) -> int:
-    """Waits for the command, which keeps its cluster after a first signal so that it can save. A second ends it."""
+    """Waits for the command, so that it can save after a first signal. A second ends it."""
     first_at: float | None = None
 
     def hear(number: int, _: object) -> None:

@@ -117,14 +117,16 @@ class LaunchedCluster:
             self._addresses.append(f"{place.address}:{place.port}")
         self._remove_former_masters()
         self.address = ",".join(self._addresses)
-        # A user is told nothing until the leader has read the revocations from its store.
         self._connection = Connection(self.address, None, self.data / "credentials" / "node")
         self._cleanup.callback(self._connection.close, wait=False)
         for machine in self._plan.machines:
             request = Request(machine.name, self._plan.cpus(machine), self._log(machine.name))
             command = functools.partial(self._agent_command, machine)
             self._agents[machine.name] = Node(self._manager, request, command)
-        self._wait_until(self._is_ready)
+        with contextlib.ExitStack() as stack:
+            as_user = Connection(self.address, None, self.credentials)
+            stack.callback(as_user.close, wait=False)
+            self._wait_until(functools.partial(self._is_ready, as_user))
         # A new store has an identity only now.
         self._plan.settle_store()
 
@@ -203,12 +205,15 @@ class LaunchedCluster:
                 raise LaunchError(f"the cluster was not ready in {self._plan.patience} s; {why}")
             time.sleep(POLL_SECONDS)
 
-    def _is_ready(self) -> bool:
+    def _is_ready(self, as_user: Connection) -> bool:
         for node in self._nodes():
             node.advance()
         if any(node.started is None for node in self._nodes()):
             return False
-        if (status := self._status()) is None or not self._is_store_working(status["store_error"]):
+        if (status := _status(self._connection)) is None or not self._is_store_working(status["store_error"]):
+            return False
+        # A user is told nothing until the leader has read its store.
+        if _status(as_user) is None:
             return False
         machines = {it["name"]: it for it in status["machines"]}
         return all(
@@ -226,12 +231,6 @@ class LaunchedCluster:
             )
         return not error
 
-    def _status(self) -> dict[str, Any] | None:
-        """None if no leader says."""
-        with contextlib.suppress(Error, TimeoutError):
-            return control.start_status(self._connection).result(timeout=2)
-        return None
-
     def _watch(self, stop: threading.Event) -> None:
         while not stop.wait(WATCH_SECONDS):
             try:
@@ -244,7 +243,7 @@ class LaunchedCluster:
         for node in filter(Node.has_ended, self._nodes()):
             self._replace(node, "has ended")
         # A manager takes minutes to notice a dead host, and never notices a frozen process.
-        if (status := self._status()) is None:
+        if (status := _status(self._connection)) is None:
             self._answered_at = None
         else:
             self._replace_absent_agents({it["name"]: it for it in status["machines"]})
@@ -280,6 +279,13 @@ class LaunchedCluster:
             slot.cancel()
         for slot in slots + self._ending:
             slot.wait()
+
+
+def _status(connection: Connection) -> dict[str, Any] | None:
+    """None if no leader says."""
+    with contextlib.suppress(Error, TimeoutError):
+        return control.start_status(connection).result(timeout=2)
+    return None
 
 
 def _user() -> str:

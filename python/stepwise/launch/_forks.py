@@ -10,7 +10,7 @@ _FILES: weakref.WeakSet[IO[bytes]] = weakref.WeakSet()
 
 
 def keep_from_forks(file: IO[bytes]) -> IO[bytes]:
-    """Has every forked child close an unbuffered file, so that it stays open only while this process lives."""
+    """Has every forked child close an unbuffered file, so that it ends with this process."""
     _FILES.add(file)
     return file
 

@@ -34,7 +34,7 @@ def claim_port() -> socket.socket:
 def start(command: list[str], log: str) -> subprocess.Popen:
     """Starts a node that the kernel will kill when the calling thread ends, which must be the main one.
 
-    SIGTERM then no longer ends this process. It is the node's notice, which the node must be left to serve out.
+    SIGTERM then no longer ends this process. It is passed on, as the node's notice.
     """
     with open(log, "a") as output:
         command = [*command, f"--die-with={os.getpid()}"]
