@@ -46,6 +46,10 @@ class Export:
     """Every variable that is exported of `checkpoint`, whether or not it has changed."""
     dropped: tuple[str, ...]
     """For a delta, the variables that its base has and `checkpoint` lacks."""
+    digest: str
+    """Tells the values of `checkpoint` from any others. An id does not, since every store has the same."""
+    since_digest: str | None
+    """For a delta, the digest of the export that it applies to."""
 
 
 class Rows(NamedTuple):

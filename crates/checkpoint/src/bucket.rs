@@ -13,8 +13,9 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientConfigKey, Error, ListResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
-    PutPayload, RetryConfig, RetryError, UpdateVersion,
+    BackoffConfig, ClientConfigKey, Error, GetOptions, GetResult, ListResult, OBJECT_STORE_COALESCE_DEFAULT,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload, RetryConfig, RetryError,
+    UpdateVersion, coalesce_ranges,
 };
 use stepwise_tensor::Tensor;
 use url::Url;
@@ -111,7 +112,7 @@ impl Bucket {
     /// Writes an object unless its name is taken.
     ///
     /// Rule: a server is believed to have honoured that condition only once it has refused a write. So the first is made twice.
-    pub(crate) async fn create(&self, name: &Path, contents: Vec<u8>) -> io::Result<Created> {
+    pub(crate) async fn create(&self, name: &Path, contents: Bytes) -> io::Result<Created> {
         let copy = (!self.honours_conditions.load(Relaxed)).then(|| contents.clone());
         let created = self.put(name, contents, None, Mode::IfAbsent, None).await?;
         if let (Created::New, Some(copy)) = (created, copy)
@@ -129,13 +130,13 @@ impl Bucket {
     pub(crate) async fn put(
         &self,
         name: &Path,
-        head: Vec<u8>,
+        head: Bytes,
         body: Option<Tensor>,
         mode: Mode,
         rate: Option<WriteRate>,
     ) -> io::Result<Created> {
         let body = body.map(|tensor| Bytes::from_owner(Contents(tensor)));
-        let payload: PutPayload = [Bytes::from(head)].into_iter().chain(body).collect();
+        let payload: PutPayload = [head].into_iter().chain(body).collect();
         let mode = match mode {
             Mode::Replace => PutMode::Overwrite,
             Mode::IfAbsent => PutMode::Create,
@@ -185,36 +186,38 @@ impl Bucket {
             return Ok(Fetched::WrongSize(object.meta.size));
         }
         let mut contents = buffer(object.meta.size)?;
-        let (mut chunks, mut room) = (object.into_stream(), contents.bytes_mut());
-        while let Some(chunk) = Self::promptly(chunks.try_next()).await?? {
-            io::Write::write_all(&mut room, &chunk)?;
-        }
-        if room.is_empty() { Ok(Fetched::Whole(contents)) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+        Self::receive(object, contents.bytes_mut()).await.map(|()| Fetched::Whole(contents))
     }
 
-    /// Replaces a small object if its contents pass a test. The write names their ETag, so it can change no other bucket's.
-    pub(crate) async fn replace_if(
-        &self,
-        name: &Path,
-        test: impl Fn(&[u8]) -> bool,
-        contents: &[u8],
-    ) -> io::Result<()> {
-        self.ask(|| async {
+    /// Replaces a small object if it has the `old` contents, and says whether it then has the `new`. The write names the ETag of the old,
+    /// so it changes nothing if it lands late, or in another bucket.
+    pub(crate) async fn swap(&self, name: &Path, old: &[u8], new: &[u8]) -> io::Result<bool> {
+        let read = || async {
             let object = self.client()?.get(name).await?;
-            let mode = PutMode::Update(UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None });
-            if test(&object.bytes().await?) {
-                self.client()?.put_opts(name, contents.to_vec().into(), mode.into()).await?;
-            }
-            Ok(())
-        })
-        .await
+            Ok((object.meta.e_tag.clone(), object.bytes().await?))
+        };
+        let (e_tag, found) = self.ask(read).await?;
+        if found != old {
+            return Ok(found == new);
+        }
+        let mode = PutMode::Update(UpdateVersion { e_tag, version: None });
+        let write =
+            || async { Ok(self.client()?.put_opts(name, new.to_vec().into(), mode.clone().into()).await?) };
+        let Err(error) = self.ask(write).await else { return Ok(true) };
+        match self.ask(read).await? {
+            (_, found) if found != old => Ok(found == new),
+            _ => Err(io::Error::other(format!(
+                "a conditional write (If-Match) failed. If the server has none, write '{}' into that file by hand, and go on from there: {error}",
+                String::from_utf8_lossy(new).trim()
+            ))),
+        }
     }
 
-    pub(crate) async fn size_of(&self, name: &Path) -> io::Result<Option<u64>> {
+    pub(crate) async fn describe(&self, name: &Path) -> io::Result<Option<ObjectMeta>> {
         self.ask(|| async {
             match self.client()?.head(name).await {
                 Err(error) if is_missing_object(&error) => Ok(None),
-                object => Ok(Some(object?.size)),
+                object => Ok(Some(object?)),
             }
         })
         .await
@@ -226,9 +229,24 @@ impl Bucket {
         name: &Path,
         ranges: &[std::ops::Range<u64>],
     ) -> io::Result<Vec<u8>> {
-        let contents = self.client()?.get_ranges(name, ranges).await?.concat();
-        let is_whole = contents.len() as u64 == ranges.iter().map(|it| it.end - it.start).sum::<u64>();
-        if is_whole { Ok(contents) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+        let read = |range| self.read_range(name, range);
+        Ok(coalesce_ranges(ranges, read, OBJECT_STORE_COALESCE_DEFAULT).await?.concat())
+    }
+
+    async fn read_range(&self, name: &Path, range: std::ops::Range<u64>) -> io::Result<Bytes> {
+        let options = GetOptions::new().with_range(Some(range.clone()));
+        let object = self.ask(|| async { Ok(self.client()?.get_opts(name, options.clone()).await?) }).await?;
+        let mut contents = vec![0; (range.end - range.start) as usize];
+        Self::receive(object, &mut contents).await.map(|()| contents.into())
+    }
+
+    /// Takes an answer's body, which must just fill the `room`.
+    async fn receive(object: GetResult, mut room: &mut [u8]) -> io::Result<()> {
+        let mut chunks = object.into_stream();
+        while let Some(chunk) = Self::promptly(chunks.try_next()).await?? {
+            io::Write::write_all(&mut room, &chunk)?;
+        }
+        if room.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
     pub(crate) async fn try_bytes(&self, name: &Path, offsets: [u64; 2]) -> io::Result<()> {
@@ -276,6 +294,11 @@ impl Bucket {
                 return Ok(names);
             }
         }
+    }
+
+    /// Fails if the object has another ETag.
+    pub(crate) async fn delete_if_same(&self, name: &Path, e_tag: Option<String>) -> io::Result<()> {
+        skew::IF_MATCH.scope(e_tag, self.delete(name)).await
     }
 
     pub(crate) async fn delete(&self, name: &Path) -> io::Result<()> {

@@ -13,6 +13,7 @@ use std::sync::{Mutex, PoisonError};
 
 use rustix::fs::OFlags;
 use rustix::io::Errno;
+use stepwise_ledger::manifest::{PART_DRAFT, RECORD_DRAFT};
 use stepwise_protocol::StoreIdentity;
 
 use crate::error::Away;
@@ -21,9 +22,8 @@ use crate::stride::Disk;
 use crate::watchdog::{Watchdog, note_progress};
 use crate::{direct, identity};
 
-/// These end the name of a file that is being written, or whose writer died.
-pub(crate) const PART_DRAFT: &str = ".unfinished";
-pub(crate) const RECORD_DRAFT: &str = ".unpublished";
+/// How often a swap is tried, while others that are made at the same time call it off.
+const MOST_SWAPS: usize = 8;
 
 pub(crate) struct Folder {
     root: PathBuf,
@@ -109,6 +109,34 @@ impl Held<'_> {
         self.sync_folders(Path::new(name), mode).map(|()| outcome)
     }
 
+    /// Replaces a file at the root if it has the `old` contents, and says whether it then has the `new`.
+    ///
+    /// A writer makes its draft, deletes all others, and only then compares and renames. So of two that overlap, one loses its draft or
+    /// sees the other's contents. Unlike a lock, that lets nobody wait for a process that is paused.
+    pub fn swap(&self, name: &str, old: &[u8], new: &[u8]) -> io::Result<bool> {
+        let path = self.root.join(name);
+        let attempt = |file: File, draft: &Path| {
+            file.write_all_at(new, 0).and_then(|()| file.sync_all())?;
+            let drafts = self.list(&format!("{name}."))?.into_iter().filter(|it| it.ends_with(PART_DRAFT));
+            for other in drafts.map(|it| self.root.join(it)).filter(|it| it != draft) {
+                ignoring(fs::remove_file(other), ErrorKind::NotFound)?;
+            }
+            match fs::read(&path)? {
+                found if found == old => fs::rename(draft, &path).map(|()| true),
+                found => Ok(found == new),
+            }
+        };
+        for _ in 0..MOST_SWAPS {
+            let (file, draft) = self.start_draft(name, Mode::Replace, || self.require_identity())?;
+            let outcome = attempt(file, &draft);
+            let _ = fs::remove_file(&draft);
+            if !outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+                return self.sync_folders(Path::new(name), Mode::IfAbsent).and(outcome);
+            }
+        }
+        Ok(false)
+    }
+
     /// No other file is ever given the new name, so if that is taken, it is by an earlier try.
     pub fn link(&self, from: &str, to: &str) -> io::Result<()> {
         // The draft keeps the new folder from being removed.
@@ -166,8 +194,21 @@ impl Held<'_> {
         Ok((file, draft))
     }
 
+    /// Rule: a file is believed to be missing only once its folders have been opened. Until then an NFS client may answer from memory.
+    fn look_up<T>(&self, name: &str, look: impl Fn(PathBuf) -> io::Result<T>) -> io::Result<T> {
+        let path = self.root.join(name);
+        match look(path.clone()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let folders: Vec<_> = self.folders_above(&path).chain([self.root.as_path()]).collect();
+                folders.into_iter().rev().for_each(|folder| drop(fs::read_dir(folder)));
+                look(path)
+            }
+            found => found,
+        }
+    }
+
     pub fn fetch(&self, name: &str, sizes: std::ops::RangeInclusive<u64>) -> io::Result<Fetched> {
-        let file = match File::open(self.root.join(name)) {
+        let file = match self.look_up(name, File::open) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return self.require_root().map(|()| Fetched::Missing);
             }
@@ -183,7 +224,7 @@ impl Held<'_> {
     }
 
     pub fn size_of(&self, name: &str) -> io::Result<Option<u64>> {
-        let size = match fs::metadata(self.root.join(name)) {
+        let size = match self.look_up(name, fs::metadata) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             found => Some(found?.len()),
         };

@@ -1,6 +1,7 @@
 //! The object by which a store proves which one it is, and says which of its files count.
 //!
-//! It is a line of text at the store's root, so that an operator can put it into a store that replaces a lost one.
+//! It is a line of text at the store's root, so that an operator can put it into a store that replaces a lost one. It is the one name that
+//! is written more than once, and so each write is a compare-and-swap.
 
 use std::hash::{BuildHasher, RandomState};
 
@@ -14,6 +15,8 @@ const WRONG_STORE: &str = "this is not the cluster's checkpoint store";
 
 /// Begins the file while a backup is being put back, if no cluster may use the store meanwhile.
 const UNFINISHED: &str = "unfinished";
+/// Stands for no file, where a backup could not be put back into an empty store. A deletion might land after a later one had been.
+pub(crate) const VACANT: &str = "vacant";
 pub(crate) const NOT_PUT_BACK: &str =
     "a backup is being put back into it. If `stepwise store put-back` has stopped, run it again";
 
@@ -32,6 +35,7 @@ impl Shown {
         let Some(text) = contents.map(String::from_utf8_lossy) else { return Self::Missing };
         match text.strip_prefix(UNFINISHED) {
             Some(before) => Self::Unfinished(StoreIdentity::parse(before)),
+            None if text.trim() == VACANT => Self::Missing,
             None => StoreIdentity::parse(&text).map_or(Self::Unreadable, Self::Sound),
         }
     }

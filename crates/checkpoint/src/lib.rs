@@ -24,7 +24,7 @@ mod store;
 mod stride;
 mod watchdog;
 
-pub use backup::{Backup, Findings};
+pub use backup::{Backup, Findings, PutBack};
 pub use bucket::Bucket;
 pub use direct::{BLOCK_BYTES, set_direct};
 pub use error::{Result, StoreError};

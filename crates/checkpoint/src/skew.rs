@@ -24,6 +24,11 @@ use crate::progress::{Progress, Uploader};
 const TOLERANCE: Duration = Duration::from_secs(4 * 60);
 const SIGNATURE_HEADERS: [&str; 3] = ["authorization", "x-amz-date", "x-amz-security-token"];
 
+tokio::task_local! {
+    /// An ETag that the requests made meanwhile are to name. The S3 client has no conditional deletion of its own.
+    pub(crate) static IF_MATCH: Option<String>;
+}
+
 /// Builds a client that works whatever this machine's clock says.
 pub(crate) fn build(settings: AmazonS3Builder) -> object_store::Result<AmazonS3> {
     let signer = Arc::new(Signer::default());
@@ -106,6 +111,9 @@ impl Service {
 impl HttpService for Service {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let Some(region) = signed_region(&request) else { return self.send(request).await };
+        if let Ok(Some(e_tag)) = IF_MATCH.try_with(|e_tag| e_tag.as_ref()?.parse().ok()) {
+            request.headers_mut().insert("if-match", e_tag);
+        }
         let known = self.signer.server_time();
         if let Some(time) = known {
             self.signer.redate(&mut request, &region, time).await?;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 
-use stepwise_checkpoint::{Backup, Created, Store, StoreError};
+use stepwise_checkpoint::{Created, Store, StoreError};
 use stepwise_protocol::{Part, Piece, Rows, StoreId, StoreIdentity};
 use stepwise_tensor::Tensor;
 use tempfile::TempDir;
@@ -337,7 +337,7 @@ async fn an_earlier_releases_files_are_read_through_and_stay_until_the_bucket_is
     }
     let copy = Store::open(folder.path().to_str().unwrap()).unwrap();
     check(&copy.as_shown().await.unwrap()).await;
-    Backup::open(&copy).await.unwrap().put_back(&copy, true).await.unwrap();
+    copy.put_back(&copy, true).await.unwrap();
     copy.delete_other_lives().await.unwrap();
     check(&copy.as_shown().await.unwrap()).await;
 

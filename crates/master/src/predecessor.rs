@@ -37,7 +37,9 @@ pub(crate) async fn find(store: &Store, own: &str) -> Option<String> {
 }
 
 async fn last_leader(store: &Store) -> Result<Option<String>, StoreError> {
-    // A folder that has never been used is made by this, and cannot be listed until then.
+    if store.is_unused().await? {
+        return Ok(None);
+    }
     let identity = store.identify(StoreId(RandomState::new().hash_one(store.location()))).await?;
     let store = store.expecting(Some(identity));
     let Some(token) = store.list(FENCES).await?.iter().filter_map(|path| fence_token(path)).max() else {

@@ -128,6 +128,9 @@ pub struct Vitals {
     pub saved_seconds_ago: Option<f64>,
     /// Those that are kept, oldest first.
     pub checkpoints: Vec<Checkpoint>,
+    /// The ids of those of them that are known to lack a part, or to have a damaged one.
+    #[serde(default)]
+    pub damaged_checkpoints: Vec<String>,
     /// How many times it has lost steps.
     pub rollbacks: u32,
     /// Why it last did.

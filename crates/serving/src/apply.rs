@@ -13,6 +13,7 @@ use safetensors::SafeTensors;
 
 use crate::checksum::Checksum;
 use crate::index::{self, Delta, Export, INDEX, Index, Replacement, Slice, hash};
+use crate::lock::Lock;
 use crate::{Error, Progress, Result, Shipment};
 
 /// Changed rows are read and written together if no more than this lies between them.
@@ -35,6 +36,8 @@ struct Application<'a> {
     folder: &'a Path,
     shipment: &'a Shipment,
     delta: &'a Delta,
+    /// As the folder has it, whose files may have other names than the delta knows.
+    base: &'a Export,
     new: &'a Export,
     /// The file of the base in which each of its slices is, and where.
     old_places: HashMap<&'a Slice, (&'a str, u64)>,
@@ -55,40 +58,42 @@ pub fn apply(folder: &Path, delta: &str, progress: &Progress) -> Result<bool> {
         ErrorKind::NotFound => Error::Refused(format!("there is no export at {}", folder.display())),
         _ => at(folder)(error),
     })?;
-    directory.lock().map_err(at(folder))?;
+    let _lock = Lock::wait(folder)?;
     let sync_folder = || directory.sync_all().map_err(at(folder));
-    let application = Application::new(folder, &shipment, delta, new);
     let (index, marker) =
         (folder.join(INDEX), folder.join(format!("{MARKER}{}", hash(&shipment.index().encode()))));
-    let patches = || (0..delta.files.len()).collect();
-    if marker.try_exists().map_err(at(&marker))? {
-        sync_folder()?;
-    } else if application.is_applied()? {
-        return Ok(false);
-    } else {
-        delta.base.files.iter().try_for_each(|file| application.check_layout(file))?;
-        progress.run(patches(), |position| application.check_patch(position))?;
-        fs::rename(&index, &marker).map_err(at(&index))?;
-        sync_folder()?;
-    }
-    progress.run(new.files.iter().filter(|it| !folder.join(&it.name).exists()).collect(), |file| {
-        application.make_file(file)
-    })?;
-    sync_folder()?;
-    progress.run(patches(), |position| application.write_patch(position))?;
-    let staying: HashSet<_> = new.files.iter().map(|file| &file.name).collect();
-    for path in
-        delta.base.files.iter().filter(|it| !staying.contains(&it.name)).map(|it| folder.join(&it.name))
-    {
-        fs::remove_file(&path)
-            .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
-            .map_err(at(&path))?;
-    }
+    // An index beside a marker has been copied there since, with its files.
+    let is_resumed = !index.try_exists().map_err(at(&index))?;
+    let found = read_index(folder, if is_resumed { &marker } else { &index })?;
     // The marker is the base's index until the new one takes its place, whole.
-    let marked = Index::decode(&fs::read(&marker).map_err(at(&marker))?, &folder.display().to_string())?;
-    if marked.export != *new {
+    let is_applied = is_applied(folder, &found, new, &delta.base)?;
+    if is_applied && !is_resumed {
+        return Ok(false);
+    }
+    let application = Application::new(folder, &shipment, delta, (&found.export, new));
+    let patches = || (0..delta.files.len()).collect();
+    if !is_resumed {
+        found.export.files.iter().try_for_each(|file| application.check_layout(file))?;
+        progress.run(patches(), |position| application.check_patch(position))?;
+        // Rule: a file is taken for this delta's own work only if it was made under this marker.
+        let entries =
+            fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>).map_err(at(folder))?;
+        let mut markers = entries.iter().filter(|it| it.file_name().to_string_lossy().starts_with(MARKER));
+        markers.try_for_each(|it| remove(&it.path()))?;
+        remove_files(folder, new, &found.export)?;
+        sync_folder()?;
+        fs::rename(&index, &marker).map_err(at(&index))?;
+    }
+    sync_folder()?;
+    if !is_applied {
+        progress.run(new.files.iter().filter(|it| !folder.join(&it.name).exists()).collect(), |file| {
+            application.make_file(file)
+        })?;
+        sync_folder()?;
+        progress.run(patches(), |position| application.write_patch(position))?;
+        remove_files(folder, &found.export, new)?;
         let (bytes, draft) =
-            (application.index_after(&marked)?.encode(), folder.join(format!("{INDEX}.draft")));
+            (application.index_after(&found)?.encode(), folder.join(format!("{INDEX}.draft")));
         let write = |mut file: File| file.write_all(&bytes).and_then(|()| file.sync_all());
         File::create(&draft)
             .and_then(write)
@@ -99,58 +104,90 @@ pub fn apply(folder: &Path, delta: &str, progress: &Progress) -> Result<bool> {
     sync_folder().map(|()| true)
 }
 
+fn read_index(folder: &Path, path: &Path) -> Result<Index> {
+    let place = folder.display().to_string();
+    let bytes = fs::read(path).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => Error::Refused(format!(
+            "{place} has no {INDEX}. It is no export, or an unfinished one, or another delta was interrupted there and must be applied again"
+        )),
+        _ => at(path)(error),
+    })?;
+    Index::decode(&bytes, &place)
+}
+
+/// Rule: a delta is applied only to an export of the very values that it was made from.
+fn is_applied(
+    folder: &Path,
+    Index { export: found, delta, .. }: &Index,
+    new: &Export,
+    base: &Export,
+) -> Result<bool> {
+    let Export { workspace, checkpoint, .. } = found;
+    let why = if delta.is_some() {
+        "is a delta itself".into()
+    } else if found.matches(base) {
+        return Ok(found.matches(new) && *checkpoint == new.checkpoint);
+    } else if found.matches(new) {
+        return Ok(true);
+    } else if found.has_digest_of(base) && found.step == base.step {
+        "was exported with other variables, types or sizes of files".into()
+    } else if (workspace, checkpoint) == (&base.workspace, &base.checkpoint) {
+        "is from another workspace of that name".into()
+    } else {
+        format!("is of '{checkpoint}' in '{workspace}'")
+    };
+    let Export { workspace, checkpoint, .. } = base;
+    Err(Error::Refused(format!(
+        "the delta applies to the export of '{checkpoint}' in '{workspace}', and {} {why}",
+        folder.display()
+    )))
+}
+
+/// Removes the files of one export that the other has no name for.
+fn remove_files(folder: &Path, export: &Export, other: &Export) -> Result<()> {
+    let staying: HashSet<_> = other.files.iter().map(|file| &file.name).collect();
+    export
+        .files
+        .iter()
+        .filter(|it| !staying.contains(&it.name))
+        .try_for_each(|it| remove(&folder.join(&it.name)))
+}
+
+fn remove(path: &Path) -> Result<()> {
+    fs::remove_file(path)
+        .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+        .map_err(at(path))
+}
+
 fn at(path: &Path) -> impl Fn(io::Error) -> Error {
     |error| Error::File(path.display().to_string(), error)
 }
 
 impl<'a> Application<'a> {
-    fn new(folder: &'a Path, shipment: &'a Shipment, delta: &'a Delta, new: &'a Export) -> Self {
+    fn new(
+        folder: &'a Path,
+        shipment: &'a Shipment,
+        delta: &'a Delta,
+        (base, new): (&'a Export, &'a Export),
+    ) -> Self {
         let places_in = |file: &'a index::File| {
             file.slices
                 .iter()
-                .zip(delta.base.place(file).starts)
+                .zip(base.place(file).starts)
                 .map(|(slice, start)| (slice, (file.name.as_str(), start)))
         };
         Self {
             folder,
             shipment,
             delta,
+            base,
             new,
-            old_places: delta.base.files.iter().flat_map(places_in).collect(),
+            old_places: base.files.iter().flat_map(places_in).collect(),
         }
     }
 
-    /// Rule: a delta is applied only to the very export that it was made from.
-    fn is_applied(&self) -> Result<bool> {
-        let (place, path) = (self.folder.display().to_string(), self.folder.join(INDEX));
-        let bytes = fs::read(&path).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Error::Refused(format!(
-                "{place} has no {INDEX}. It is no export, or an unfinished one, or another delta was interrupted there and must be applied again"
-            )),
-            _ => at(&path)(error),
-        })?;
-        let (Index { export: found, delta, .. }, base) = (Index::decode(&bytes, &place)?, &self.delta.base);
-        let why = match &found {
-            _ if delta.is_some() => "is a delta itself".into(),
-            found if found == self.new || found == base => return Ok(found == self.new),
-            Export { workspace, checkpoint, .. }
-                if (workspace, checkpoint) != (&base.workspace, &base.checkpoint) =>
-            {
-                format!("is of '{checkpoint}' in '{workspace}'")
-            }
-            Export { digest, .. } if *digest != base.digest => {
-                "is from another workspace of that name".into()
-            }
-            _ => "was exported with other variables, types or sizes of files".to_string(),
-        };
-        let Export { workspace, checkpoint, .. } = base;
-        Err(Error::Refused(format!(
-            "the delta applies to the export of '{checkpoint}' in '{workspace}', and {place} {why}"
-        )))
-    }
-
     fn check_layout(&self, file: &index::File) -> Result<()> {
-        let (path, places) = (self.folder.join(&file.name), self.delta.base.place(file));
+        let (path, places) = (self.folder.join(&file.name), self.base.place(file));
         // A file that could not be written later is found out now.
         let opened = File::options().read(true).write(true).open(&path).map_err(at(&path))?;
         let mut header = vec![0; places.header.len()];
@@ -220,7 +257,7 @@ impl<'a> Application<'a> {
         target.write_all(&places.header).and_then(|()| target.set_len(places.bytes)).map_err(at(&draft))?;
         for (slice, start) in file.slices.iter().zip(places.starts) {
             let variable = &self.new.variables[&slice.variable];
-            if self.delta.base.variables.get(&slice.variable) == Some(variable) {
+            if self.base.variables.get(&slice.variable) == Some(variable) {
                 let (old_path, old_start) = self.old_place(slice)?;
                 let mut source = File::open(&old_path).map_err(at(&old_path))?;
                 source

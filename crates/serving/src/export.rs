@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use serde_json::json;
-use stepwise_checkpoint::{Created, Selection, Store, read_manifest};
+use stepwise_checkpoint::{Selection, Store, read_manifest};
 use stepwise_ledger::catalog::{SavedState, SavedVariable};
 use stepwise_ledger::workspace::Metadata;
 
 use crate::checksum::Checksum;
+use crate::destination::Destination;
 use crate::file::{NOTES, header};
 use crate::index::{
-    self, Delta, ENDING, Export, Exported, File, INDEX, Index, Patch, Replacement, Summary, Type, hash,
+    self, Delta, ENDING, Export, Exported, File, Index, Patch, Replacement, Summary, Type, hash,
 };
 use crate::rows::{Parts, Reader, Stack, Use};
 use crate::work::{Progress, runtime};
@@ -63,7 +64,7 @@ struct Comparison<'a> {
 
 struct Writer<'a> {
     reader: Reader<'a>,
-    destination: &'a Store,
+    destination: &'a Destination<'a>,
     precision: Precision,
     progress: &'a Progress,
 }
@@ -83,22 +84,18 @@ pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
     }
     let old = order.since.as_deref().map(|since| Side::new(&metadata, Some(since), order)).transpose()?;
 
-    let destination = Store::open(&order.destination)?;
-    if !order.destination.starts_with("s3://") {
-        let folder = order.destination.strip_prefix("file://").unwrap_or(&order.destination);
-        std::fs::create_dir_all(folder).map_err(|error| Error::File(folder.into(), error))?;
+    let wanted = (&new.export, old.as_ref().map(|old| &old.export));
+    let mut destination = Destination::open(&order.destination, &runtime, wanted)?;
+    if let Some(written) = destination.begin()? {
+        return Ok(written.summary());
     }
     let reader = Reader::new(&store, &runtime);
     let writer = Writer { reader, destination: &destination, precision: order.precision, progress };
-    if let Some(written) = writer.prepare(&new.export, old.as_ref().map(|old| &old.export))? {
-        return Ok(written.summary());
-    }
-    let index = match old {
-        Some(old) => Index::of_delta(new.export.clone(), writer.write_delta(old, &new)?),
-        None => Index::of_export(new.export.clone(), writer.write_whole(&new)?),
+    let index = match &old {
+        Some(old) => writer.write_delta(old, &new).map(|delta| Index::of_delta(new.export.clone(), delta)),
+        None => writer.write_whole(&new),
     };
-    writer.write(INDEX, index.encode())?;
-    Ok(index.summary())
+    Ok(destination.finish(index)?.summary())
 }
 
 impl<'a> Side<'a> {
@@ -123,13 +120,11 @@ impl<'a> Side<'a> {
                 order.file_bytes
             )));
         }
-        let mut digest = metadata.folder.clone().into_bytes();
-        digest.extend(state.needed_parts().flat_map(|(_, part)| part.checksum.to_le_bytes()));
         let export = Export {
             workspace: metadata.name.clone(),
             checkpoint: state.id(),
             step: state.step.0,
-            digest: hash(&digest),
+            digest: state.digest(&metadata.folder).to_string(),
             files: index::lay_out(&variables, order.file_bytes),
             variables,
         };
@@ -160,29 +155,7 @@ fn saved<'a>(state: &'a SavedState, name: &str) -> &'a SavedVariable {
 }
 
 impl Writer<'_> {
-    /// Gives the index, if the destination has this very export already. Otherwise it clears away what an unfinished one has left.
-    fn prepare(&self, export: &Export, base: Option<&Export>) -> Result<Option<Index>> {
-        let (runtime, place) = (self.reader.runtime, self.destination.location());
-        if let Some(bytes) = runtime.block_on(self.destination.get(INDEX))? {
-            let index = Index::decode(&bytes, place)?;
-            if index.export != *export || index.delta.as_ref().map(|delta| &delta.base) != base {
-                return Err(Error::Refused(format!(
-                    "{place} has another export already: remove it, or choose another place"
-                )));
-            }
-            return Ok(Some(index));
-        }
-        let leftovers = runtime.block_on(self.destination.list(""))?;
-        let is_leftover = |name: &&String| index::is_own_name(name) || name.starts_with(&format!("{INDEX}."));
-        if let Some(other) = leftovers.iter().find(|name| !is_leftover(name)) {
-            return Err(Error::Refused(format!("{place} is not empty: it has {other}")));
-        }
-        runtime.block_on(self.destination.delete(leftovers))?;
-        Ok(None)
-    }
-
-    /// Gives the checksums of each file's slices.
-    fn write_whole(&self, Side { state, export }: &Side) -> Result<Vec<Vec<Checksum>>> {
+    fn write_whole(&self, Side { state, export }: &Side) -> Result<Index> {
         let mut parts = Parts::default();
         let mut stacks_of = |file: &File| {
             Vec::from_iter(
@@ -199,20 +172,21 @@ impl Writer<'_> {
             bytes.extend(header);
             stacks.into_iter().try_for_each(|stack| self.append_rows(&stack, &mut bytes))?;
             let checksums = export.checksums_in(file, &bytes);
-            self.write(&file.name, bytes).map(|()| checksums)
+            Ok((File { name: self.destination.write(&file.name, bytes)?, ..file.clone() }, checksums))
         };
-        self.progress.run(jobs, write)
+        let (files, checksums) = self.progress.run(jobs, write)?.into_iter().unzip();
+        Ok(Index::of_export(Export { files, ..export.clone() }, checksums))
     }
 
-    fn write_delta(&self, old: Side, new: &Side) -> Result<Delta> {
+    fn write_delta(&self, old: &Side, new: &Side) -> Result<Delta> {
         let mut parts = Parts::default();
         let jobs =
-            new.export.files.iter().map(|file| new.compare(&old, file, &mut parts)).enumerate().collect();
+            new.export.files.iter().map(|file| new.compare(old, file, &mut parts)).enumerate().collect();
         drop(parts);
         let write = |(target, comparisons)| self.write_patch(&old.export, &new.export, target, comparisons);
         let files = self.progress.run(jobs, write)?.into_iter().flatten().collect();
         let dropped = old.export.variables.keys().filter(|name| !new.export.variables.contains_key(*name));
-        Ok(Delta { dropped: dropped.cloned().collect(), base: old.export, files })
+        Ok(Delta { dropped: dropped.cloned().collect(), base: old.export.clone(), files })
     }
 
     /// Writes the changes to one file of the new export, if there are any.
@@ -257,15 +231,9 @@ impl Writer<'_> {
             json!({"checkpoint": new.checkpoint, "since": old.checkpoint, "workspace": new.workspace});
         let bytes = [header(id_tensors.into_iter().chain(row_tensors), notes), all_ids, all_rows].concat();
         let name = format!("{}.delta{ENDING}", new.files[target].name.trim_end_matches(ENDING));
-        let patch = Patch {
-            name,
-            target,
-            rows: count,
-            bytes: bytes.len() as u64,
-            checksum: hash(&bytes),
-            replacements,
-        };
-        self.write(&patch.name, bytes).map(|()| Some(patch))
+        let (size, checksum) = (bytes.len() as u64, hash(&bytes));
+        let name = self.destination.write(&name, bytes)?;
+        Ok(Some(Patch { name, target, rows: count, bytes: size, checksum, replacements }))
     }
 
     /// Adds the rows whose exported bytes differ to `bytes`. Gives their ids, and their checksums before and after.
@@ -340,15 +308,5 @@ impl Writer<'_> {
         Err(Error::Refused(format!(
             "'{name}' has the value {value}, which is too large for float16: use bfloat16, or leave it out"
         )))
-    }
-
-    fn write(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        match self.reader.runtime.block_on(self.destination.create(name, bytes))? {
-            Created::New => Ok(()),
-            Created::AlreadyThere => Err(Error::Refused(format!(
-                "another export is being written to {}",
-                self.destination.location()
-            ))),
-        }
     }
 }

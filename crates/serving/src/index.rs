@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use stepwise_ledger::manifest::is_draft;
 use twox_hash::XxHash3_64;
 
 use crate::checksum::Checksum;
@@ -17,6 +18,8 @@ pub(crate) const INDEX: &str = "index.json";
 pub(crate) const ENDING: &str = ".safetensors";
 /// The version of the format of exports.
 const VERSION: u32 = 1;
+/// How many hexadecimal digits a hash has in an export's index.
+const HASH_DIGITS: usize = 16;
 /// A row counts as at least so many bytes towards a file's size, since a delta takes memory for each row's id.
 const LEAST_ROW_BYTES: usize = 16;
 /// A variable that takes no more than a file's size divided by this shares a file with others.
@@ -45,7 +48,7 @@ pub(crate) struct Export {
     pub workspace: String,
     pub checkpoint: String,
     pub step: u64,
-    /// A hash of the workspace's folder and of the checkpoint's parts, which tells it from any other of the same id.
+    /// The checkpoint's [digest](stepwise_ledger::format::Digest), which tells it from any other of the same id.
     pub digest: String,
     pub variables: BTreeMap<String, Exported>,
     pub files: Vec<File>,
@@ -70,7 +73,8 @@ pub(crate) enum Type {
     Float64,
 }
 
-/// A file of an export. Its name is a hash of its layout, so two exports' files of one name differ only in values.
+/// A file of an export. Its name is a hash of its layout, so two exports' files of one name differ only in values. In a bucket where
+/// that name was taken, it is [a hash of its contents](name_by_contents).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct File {
@@ -131,6 +135,10 @@ pub struct Summary {
     pub step: u64,
     /// For a delta, the id of the checkpoint that it starts from.
     pub since: Option<String>,
+    /// Tells the values of that checkpoint from any others. Unlike the id, it differs between stores and outlasts a repair.
+    pub digest: String,
+    /// For a delta, the same for the checkpoint that it starts from.
+    pub since_digest: Option<String>,
     /// How many files it has, beside its index.
     pub files: usize,
     /// How many rows those hold.
@@ -209,14 +217,48 @@ fn file(label: &str, mut slices: Vec<Slice>, variables: &BTreeMap<String, Export
     File { name: format!("{label}.{layout}{ENDING}"), slices }
 }
 
-/// Whether an export or a delta could have a file of this name, or a draft of one.
-pub(crate) fn is_own_name(name: &str) -> bool {
-    let hash = name.split_once(ENDING).and_then(|(stem, _)| stem.split('.').nth(1));
+/// Another name for a file, which no export gives to other contents.
+pub(crate) fn name_by_contents(name: &str, contents: &[u8]) -> String {
+    let [label, layout, ending] = name.splitn(3, '.').collect::<Vec<_>>()[..] else {
+        unreachable!("it is the name of an export's file")
+    };
+    format!("{label}.{}.{ending}", hash((hash(contents) + layout).as_bytes()))
+}
+
+/// Whether an export or a delta could have a file of this name.
+fn is_own_name(name: &str) -> bool {
+    let hash = name.strip_suffix(ENDING).and_then(|stem| stem.split('.').nth(1));
     !name.contains('/')
-        && hash.is_some_and(|hash| hash.len() == 16 && hash.bytes().all(|it| it.is_ascii_hexdigit()))
+        && hash.is_some_and(|hash| hash.len() == HASH_DIGITS && hash.bytes().all(|it| it.is_ascii_hexdigit()))
+}
+
+/// Whether an export that was cut short could have left this file.
+pub(crate) fn is_leftover(name: &str) -> bool {
+    let drafted = name.rsplitn(3, '.').last().filter(|_| is_draft(name));
+    is_own_name(drafted.unwrap_or(name)) || drafted == Some(INDEX)
 }
 
 impl Export {
+    /// All that decides its files' bytes. The checkpoint's id does not, and nor do the files' names.
+    pub fn essence(&self) -> (&str, impl PartialEq) {
+        let slices: Vec<_> = self.files.iter().map(|file| &file.slices).collect();
+        (&self.digest, (&self.workspace, self.step, &self.variables, slices))
+    }
+
+    /// Whether they have the same essence, as far as that is known.
+    pub fn matches(&self, other: &Self) -> bool {
+        self.has_digest_of(other) && self.essence().1 == other.essence().1
+    }
+
+    /// An export of release 0.3 has only the first half of its digest, and so is known by its id too.
+    pub fn has_digest_of(&self, other: &Self) -> bool {
+        let [one, two] = [self, other].map(|it| it.digest.split_at_checked(HASH_DIGITS).unwrap_or_default());
+        match one.1.is_empty() || two.1.is_empty() {
+            true => one.0 == two.0 && self.checkpoint == other.checkpoint,
+            false => one == two,
+        }
+    }
+
     /// Whether nothing in it could lead outside its folder or its variables.
     fn is_consistent(&self) -> bool {
         let has_size = |it: &Exported| {
@@ -249,6 +291,12 @@ impl Index {
 
     fn own_checksum(&self) -> String {
         hash(&serde_json::to_vec(&(&self.export, &self.delta, &self.checksums)).expect("it is plain data"))
+    }
+
+    /// The names of its other files, in order.
+    pub(crate) fn file_names(&self) -> impl Iterator<Item = &String> {
+        let patches = self.delta.iter().flat_map(|delta| &delta.files).map(|patch| &patch.name);
+        patches.chain(self.export.files.iter().filter(|_| self.delta.is_none()).map(|file| &file.name))
     }
 
     /// The contents of its file.
@@ -299,6 +347,8 @@ impl Index {
             checkpoint: checkpoint.clone(),
             step: *step,
             since: self.delta.as_ref().map(|delta| delta.base.checkpoint.clone()),
+            digest: self.export.digest.clone(),
+            since_digest: self.delta.as_ref().map(|delta| delta.base.digest.clone()),
             files: sizes.len(),
             rows: sizes.iter().map(|(rows, _)| rows).sum(),
             bytes: sizes.iter().map(|(_, bytes)| bytes).sum(),

@@ -5,10 +5,12 @@
 
 mod apply;
 mod checksum;
+mod destination;
 mod direct_file;
 mod export;
 mod file;
 mod index;
+mod lock;
 mod one_file;
 mod precision;
 mod rows;

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
@@ -55,7 +56,8 @@ pub fn export_file(
     let (failure, length) =
         (|error| Error::File(path.display().to_string(), error), header.len() as u64 + bytes);
 
-    let draft = PathBuf::from(format!("{}.{}.unfinished", path.display(), std::process::id()));
+    let draft =
+        PathBuf::from(format!("{}.{:016x}.unfinished", path.display(), RandomState::new().hash_one(path)));
     let write = || {
         let file = begin(path, &draft, &header, length).map_err(failure)?;
         let write_stretch = |Stretch { bytes, stacks }: Stretch| {

@@ -1,5 +1,8 @@
 //! Checks backups of a store, and copies from them. A backup is any copy of a store's files.
 
+mod clean;
+mod copy;
+mod identity_file;
 mod put_back;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,11 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stepwise_ledger::format::{self, Decoded, Flaw};
 use stepwise_ledger::manifest::{
-    self, ALLOWANCES, FENCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, WORKSPACES,
+    self, ALLOWANCES, FENCES, MANIFESTS, ManifestName, Marks, RANGE_TOMBSTONES, WORKSPACES, is_draft,
 };
 use stepwise_ledger::workspace::Metadata;
+use stepwise_protocol::client::Checkpoint;
 use stepwise_protocol::{Part, StoreIdentity};
 
+pub use self::put_back::PutBack;
 use crate::identity::Shown;
 use crate::{Result, Store, StoreError, manifests};
 
@@ -21,9 +26,9 @@ const COPIES_AT_ONCE: usize = 8;
 /// What is wrong with a backup.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Findings {
-    /// Each of these keeps a workspace's last save, a named checkpoint or the allowances from being recovered.
+    /// Each of these keeps a workspace's last save, a named checkpoint, the end of a loop or the allowances from being recovered.
     pub flaws: Vec<String>,
-    /// These concern only older checkpoints that have no name.
+    /// These concern only older checkpoints that the next few saves would retire.
     pub notes: Vec<String>,
 }
 
@@ -37,6 +42,8 @@ pub struct Backup {
     manifests: Vec<(ManifestName, Vec<u8>)>,
     /// For each workspace, the one of them that a cluster may fall back on.
     marked: Vec<ManifestName>,
+    /// Those that it has itself.
+    marks: Marks,
     findings: Findings,
     /// A manifest that went after it was listed, as in a store that is in use. Its workspace is then left out.
     vanished: Option<String>,
@@ -49,7 +56,7 @@ struct Need {
     workspace: String,
     /// There is none for a file of history.
     part: Option<Part>,
-    /// Whether the last save or a named one needs it.
+    /// Whether the last save, a named one or the end of a loop needs it.
     is_vital: bool,
 }
 
@@ -81,7 +88,9 @@ impl Backup {
         };
         // A manifest is written after all that it names, so a store that is in use has those files when they are listed.
         let mut by_stem = BTreeMap::<_, BTreeSet<_>>::new();
-        for name in source.list(MANIFESTS).await?.iter().filter_map(|path| ManifestName::parse(path)) {
+        let listed = source.list(MANIFESTS).await?;
+        let marks = Marks::among(&listed);
+        for name in listed.iter().filter_map(|path| ManifestName::parse(path)) {
             by_stem.entry(name.stem.clone()).or_default().insert(name);
         }
         let paths = source.list(&only.map_or(WORKSPACES.into(), manifest::namesakes_of)).await?;
@@ -89,16 +98,21 @@ impl Backup {
         let files = paths.into_iter().filter(|path| !is_draft(path)).map(|path| (path, None)).collect();
         let (manifests, marked, findings) = Default::default();
         let mut backup =
-            Self { source, identity, files, fences, manifests, marked, findings, vanished: None };
+            Self { source, identity, files, fences, manifests, marked, marks, findings, vanished: None };
         let range_tombstone = backup.range_tombstone(by_stem.get(RANGE_TOMBSTONES)).await?;
         for (_, names) in by_stem.iter().filter(|(stem, _)| only.is_none_or(|only| only == *stem)) {
             backup.choose_manifests(names, range_tombstone.as_ref()).await?;
         }
-        let paths: Vec<_> = backup.files.keys().cloned().collect();
-        for folder in manifest::saved_folders(&paths) {
-            if !by_stem.contains_key(manifest::stem_of_folder(folder)) {
-                backup.findings.flaws.push(format!("'{}' has no manifest", manifest::data_of(folder)));
-            }
+        // A manifest or a tombstone says nothing of a workspace that was made after it.
+        let unaccounted = backup.files.keys().filter(|path| {
+            let Some((folder, _)) = manifest::origin_of(path) else { return false };
+            let newest = by_stem.get(manifest::stem_of_folder(folder)).and_then(BTreeSet::last);
+            newest.map(|name| name.serial) < manifest::creation_of(folder)
+        });
+        let was_dropped =
+            |folder: &str, newest| range_tombstone.as_ref().is_some_and(|it| it.drops(folder, newest));
+        for folder in manifest::orphans_among(unaccounted, was_dropped) {
+            backup.findings.flaws.push(format!("'{}' has no manifest", manifest::data_of(folder)));
         }
         Ok(backup)
     }
@@ -160,9 +174,11 @@ impl Backup {
             let Some(bytes) = bytes else { return Ok(()) };
             let (Decoded { metadata, lack }, indexes) = match manifests::decode(&self.source, &bytes).await? {
                 Ok((it, _))
-                    if range_tombstone
-                        .is_some_and(|range| range.drops(&it.metadata.folder, newest.serial)) =>
+                    if !self.marks.is_copy(newest)
+                        && range_tombstone
+                            .is_some_and(|range| range.drops(&it.metadata.folder, newest.serial)) =>
                 {
+                    self.leave_out_files_of(newest);
                     return Ok(());
                 }
                 Ok(decoded) => decoded,
@@ -203,6 +219,15 @@ impl Backup {
         Ok(())
     }
 
+    /// Without this manifest, the files of its workspace and of older namesakes would pass for those of one that had lost its own.
+    fn leave_out_files_of(&mut self, dropped: &ManifestName) {
+        let is_dropped = |folder: &str| {
+            manifest::stem_of_folder(folder) == dropped.stem
+                && manifest::creation_of(folder) <= Some(dropped.serial)
+        };
+        self.files.retain(|path, _| !manifest::origin_of(path).is_some_and(|(folder, _)| is_dropped(folder)));
+    }
+
     fn describe_damage(&self, name: &ManifestName, flaw: &Flaw) -> String {
         format!("{} is damaged: {flaw}", self.source.place(&name.path()))
     }
@@ -211,32 +236,24 @@ impl Backup {
         let (workspace, mut vital) =
             (&metadata.name, BTreeSet::from_iter(metadata.vital_paths().chain(indexes.to_vec())));
         for state in &metadata.checkpoints {
-            let Some(name) = metadata.keeps.names_of(state.serial).next() else { continue };
+            let Checkpoint { id, names, ends_loop, .. } = metadata.summary_of(state);
+            let (is_lasting, name) = (ends_loop || !names.is_empty(), names.first().unwrap_or(&id));
             let paths: Vec<_> = state.needed_parts().map(|(_, part)| part.path.clone()).collect();
             if let Some(path) = paths.iter().find(|&path| !self.files.contains_key(path)) {
-                let place = self.source.place(path);
-                self.findings.flaws.push(format!(
+                let (place, Findings { flaws, notes }) = (self.source.place(path), &mut self.findings);
+                if is_lasting { flaws } else { notes }.push(format!(
                     "the checkpoint '{name}' of '{workspace}' needs {place}, and it is missing"
                 ));
             }
-            vital.extend(paths);
+            vital.extend(paths.into_iter().filter(|_| is_lasting));
         }
         let parts = metadata.needed_parts().chain(metadata.unsaved_parts());
         let parts = parts.map(|(_, part)| (part.path.clone(), Some(part.clone())));
         let history = metadata.history_paths().into_iter().chain(indexes.to_vec()).map(|path| (path, None));
-        let mut missing = BTreeSet::new();
         for (path, part) in parts.chain(history) {
-            match self.files.get_mut(&path) {
-                Some(need) => {
-                    *need = Some(Need { workspace: workspace.clone(), part, is_vital: vital.contains(&path) })
-                }
-                None => missing.extend((!vital.contains(&path)).then_some(path)),
+            if let Some(need) = self.files.get_mut(&path) {
+                *need = Some(Need { workspace: workspace.clone(), part, is_vital: vital.contains(&path) })
             }
-        }
-        if !missing.is_empty() {
-            self.findings
-                .notes
-                .push(format!("older checkpoints of '{workspace}' lack {} parts", missing.len()));
         }
     }
 
@@ -249,41 +266,6 @@ impl Backup {
     pub async fn check(&self) -> Result<Findings> {
         self.require(&self.findings, false)?;
         self.copy_files(None, &mut Copied::new()).await
-    }
-
-    /// Adds its workspace to the present life of a store that has never had that name. A cluster takes it in when it is first opened.
-    pub async fn add_to(&self, store: &Store) -> Result<Findings> {
-        self.require(&self.findings, true)?;
-        let target = store.as_shown().await?;
-        let refuse = |why| Err(StoreError::Invalid(format!("cannot copy to {}: {why}", store.location())));
-        if target.identity().is_none() {
-            return refuse("it is no checkpoint store yet. Start a cluster on it first");
-        }
-        let (newest, bytes) = self.manifests.last().expect("it has a workspace");
-        let folder = manifest::manifests_of(&newest.stem);
-        let is_taken =
-            async || Ok(target.list(&folder).await?.iter().any(|it| ManifestName::parse(it).is_some()));
-        if is_taken().await? {
-            return refuse("it has or has had a workspace of that name");
-        }
-        target.replace(&newest.copy_mark(), Vec::new(), None).await?;
-        let findings = self.copy_files(Some(&target), &mut Copied::new()).await?;
-        self.require(&findings, true)?;
-        if is_taken().await? {
-            return refuse("a workspace of that name has just been made there");
-        }
-        // A range tombstone drops every workspace that it does not name, if that has only older manifests.
-        let ranges = target.list(&manifest::manifests_of(RANGE_TOMBSTONES)).await?;
-        let serials = ranges.iter().filter_map(|path| Some(ManifestName::parse(path)?.serial));
-        let name = ManifestName { serial: serials.fold(newest.serial, Ord::max), ..newest.clone() };
-        let metadata = manifests::decode(&target, bytes).await?.and_then(|(decoded, _)| decoded.whole());
-        let metadata =
-            metadata.map_err(|reason| StoreError::damaged(target.place(&name.path()), reason.to_string()))?;
-        let mut metadata = Metadata { serial: name.serial, ..metadata };
-        metadata.note_read_from_backup();
-        let bytes = format::encode_manifest(&metadata, metadata.committed);
-        target.replace(&name.path(), bytes, None).await?;
-        target.delete(vec![newest.copy_mark()]).await.map(|()| findings)
     }
 
     fn require(&self, findings: &Findings, must_be_whole: bool) -> Result<()> {
@@ -346,13 +328,12 @@ impl Backup {
             }
             None => format::verify_history(&bytes).err().map(|flaw| flaw.to_string()),
         });
-        if let (None, Some(target)) = (&flaw, target) {
-            target.replace(path, bytes, None).await?;
+        match target.filter(|_| flaw.is_none()) {
+            // Nobody else knows of a life that `identity` does not name yet.
+            Some(target) if target.identity().is_none() => target.replace(path, bytes, None).await?,
+            Some(target) => copy::add_file(target, path, bytes).await?,
+            None => {}
         }
         Ok(flaw)
     }
-}
-
-fn is_draft(path: &str) -> bool {
-    [crate::folder::PART_DRAFT, crate::folder::RECORD_DRAFT].iter().any(|ending| path.ends_with(ending))
 }

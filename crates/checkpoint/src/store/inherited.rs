@@ -6,9 +6,12 @@
 
 use std::collections::BTreeSet;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use stepwise_ledger::manifest::{MANIFESTS, WORKSPACES};
 use stepwise_protocol::store_identity::path_of;
 
+use super::objects::DELETES_AT_ONCE;
+use super::proofs::UNSTEADY;
 use super::{Backend, Store};
 use crate::{Result, identity};
 
@@ -76,6 +79,22 @@ impl Store {
         }
     }
 
+    /// Deletes files by the names that they really have. Another bucket may have a bare one too, so that is deleted only if it has the
+    /// bytes that were seen under this store's identity.
+    pub(crate) async fn delete_stored(&self, files: Vec<String>) -> Result<()> {
+        let store = &self.by_real_names();
+        let Backend::Bucket(bucket) = &self.backend else { return store.delete(files).await };
+        let (bare, others): (Vec<_>, _) = files.into_iter().partition(|file| path_of(file).1.is_none());
+        let deletions = stream::iter(&bare).map(|name| async move {
+            let (path, failure) = (store.file(name)?, |error| store.unavailable(name, error));
+            let Some(found) = bucket.describe(&path).await.map_err(failure)? else { return Ok(()) };
+            store.prove_identity().await?;
+            bucket.delete_if_same(&path, found.e_tag).await.map_err(failure)
+        });
+        deletions.buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
+        store.delete(others).await
+    }
+
     /// Whether an earlier release has created this record. None can from now on.
     pub(super) async fn is_inherited(&self, name: &str) -> Result<bool> {
         let Some(bare) = self.inherited(name) else { return Ok(false) };
@@ -86,25 +105,22 @@ impl Store {
     /// Rule: earlier releases see no fence that has a life, so `identity` is made unreadable to them before the first is written.
     async fn shut_out_earlier_releases(&self) -> Result<()> {
         let Some(expected) = self.identity else { return Ok(()) };
-        let upgraded = identity::encode(expected);
-        let is_old = |shown: &[u8]| shown != upgraded && identity::mismatch(expected, Some(shown)).is_none();
-        match &self.backend {
-            Backend::Bucket(bucket) => {
-                let swapped = bucket.replace_if(&self.file(identity::NAME)?, is_old, &upgraded).await;
-                swapped.map_err(|error| self.unavailable(identity::NAME, error))
-            }
-            Backend::Folder(_) if self.read_record(identity::NAME).await?.is_some_and(|it| is_old(&it)) => {
-                self.replace(identity::NAME, upgraded, None).await
-            }
-            Backend::Folder(_) => Ok(()),
+        let (upgraded, seen) = (identity::encode(expected), self.read_record(identity::NAME).await?);
+        if let Some(reason) = identity::mismatch(expected, seen.as_deref()) {
+            return Err(self.away(&reason));
         }
+        let is_done = seen.as_ref().is_some_and(|seen| seen.trim_ascii() == upgraded.trim_ascii());
+        if is_done || self.swap_identity(seen.as_deref(), &upgraded).await? {
+            return Ok(());
+        }
+        Err(self.unavailable(identity::NAME, std::io::Error::other(UNSTEADY)))
     }
 
     async fn size_of(&self, name: &str) -> Result<Option<u64>> {
         let path = self.file(name)?;
         let size = match &self.backend {
             Backend::Folder(folder) => self.holding(folder, move |held| held.size_of(path.as_ref())).await,
-            Backend::Bucket(bucket) => bucket.size_of(&path).await,
+            Backend::Bucket(bucket) => bucket.describe(&path).await.map(|found| found.map(|it| it.size)),
         };
         size.map_err(|error| self.unavailable(name, error))
     }

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use stepwise_ledger::manifest::FENCES;
+use stepwise_ledger::manifest::{FENCES, fence_token};
 use stepwise_protocol::store_identity::path_of;
 use stepwise_protocol::{LifeId, StoreId, StoreIdentity};
 
-use super::{Mode, Store};
-use crate::Result;
+use super::{Backend, Mode, Store};
 use crate::identity::{self, Shown};
+use crate::{Result, StoreError};
 
 impl Store {
     /// The same store, but unavailable whenever it does not show this identity.
@@ -56,13 +56,31 @@ impl Store {
     /// The store's identity. A store that has none is given the one proposed, in its first life.
     pub async fn identify(&self, proposed: StoreId) -> Result<StoreIdentity> {
         self.make_root().await?;
-        if self.shown().await? == Shown::Missing {
-            let first = identity::encode(self.only_life(proposed).await?);
-            let _ = self.put(identity::NAME, first, None, Mode::IfAbsent).await?;
+        let seen = self.read_record(identity::NAME).await?;
+        if Shown::of(seen.as_deref()) == Shown::Missing {
+            self.swap_identity(seen.as_deref(), &identity::encode(self.only_life(proposed).await?)).await?;
         }
         let found = self.as_shown().await?.identity;
         found
             .ok_or_else(|| self.unavailable(identity::NAME, io::Error::other("it is not a store's identity")))
+    }
+
+    /// Gives `identity` the `new` contents if it has the `old`, and says whether it then has the new.
+    ///
+    /// Rule: this is the only write of `identity`. So none that is slow, or whose writer was paused, undoes a later one.
+    pub(crate) async fn swap_identity(&self, old: Option<&[u8]>, new: &[u8]) -> Result<bool> {
+        let swapped = match (old, &self.backend) {
+            (None, _) => {
+                let _ = self.put(identity::NAME, new.to_vec().into(), None, Mode::IfAbsent).await?;
+                return Ok(self.read_record(identity::NAME).await?.is_some_and(|found| found == new));
+            }
+            (Some(old), Backend::Folder(folder)) => {
+                let (old, new) = (old.to_vec(), new.to_vec());
+                self.holding(folder, move |held| held.swap(identity::NAME, &old, &new)).await
+            }
+            (Some(old), Backend::Bucket(bucket)) => bucket.swap(&self.file(identity::NAME)?, old, new).await,
+        };
+        swapped.map_err(|error| self.unavailable(identity::NAME, error))
     }
 
     /// The life of a store that has lost only its identity, or else a first one.
@@ -95,12 +113,17 @@ impl Store {
     /// The lives that have a fence, as each does that a cluster has used.
     pub(crate) async fn lives(&self, store: StoreId) -> Result<BTreeSet<Option<LifeId>>> {
         let heir = StoreIdentity { store, life: None }.life_of_new_files();
-        Ok(self
-            .list_files(FENCES)
-            .await?
-            .iter()
-            .map(|fence| path_of(fence).1.filter(|&life| life != heir))
-            .collect())
+        let files = self.list_files(FENCES).await?;
+        let fences = files.iter().map(|file| path_of(file)).filter(|(path, _)| fence_token(path).is_some());
+        Ok(fences.map(|(_, life)| life.filter(|&life| life != heir)).collect())
+    }
+
+    /// Whether it shows no sign of a cluster or a backup, as a bare mount point does. Nothing is written.
+    pub async fn is_unused(&self) -> Result<bool> {
+        match self.shown().await {
+            Err(StoreError::Unavailable { is_away: true, .. }) => Ok(true),
+            shown => Ok(shown? == Shown::Missing && self.list_files(FENCES).await?.is_empty()),
+        }
     }
 
     /// The identity that the store has, if it has one. Nothing is written.

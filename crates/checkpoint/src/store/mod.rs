@@ -12,6 +12,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use bytes::Bytes;
 use object_store::path::Path;
 use stepwise_protocol::store_identity::file_of;
 use stepwise_protocol::{LifeId, StoreIdentity};
@@ -95,12 +96,16 @@ impl Store {
         blocking(folder, Folder::make_root).await.map_err(|error| self.unavailable("", error))
     }
 
+    pub(crate) fn is_bucket(&self) -> bool {
+        matches!(self.backend, Backend::Bucket(_))
+    }
+
     /// The store's location, without any credentials.
     pub fn location(&self) -> &str {
         &self.location
     }
 
-    async fn put(&self, name: &str, head: Vec<u8>, body: Option<Tensor>, mode: Mode) -> Result<Created> {
+    async fn put(&self, name: &str, head: Bytes, body: Option<Tensor>, mode: Mode) -> Result<Created> {
         let path = self.file(name)?;
         let identity = self.identity.filter(|_| self.inherits || name != identity::NAME);
         let outcome = match &self.backend {

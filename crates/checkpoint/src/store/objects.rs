@@ -2,6 +2,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stepwise_tensor::Tensor;
 
@@ -11,19 +12,23 @@ use crate::object::{Created, Fetched, MAX_RECORD_BYTES, Mode};
 use crate::{Result, StoreError};
 
 /// How many objects one call deletes from the store at a time.
-const DELETES_AT_ONCE: usize = 16;
+pub(super) const DELETES_AT_ONCE: usize = 16;
 
 impl Store {
-    /// Writes an object durably, in place of any of that name.
-    pub(crate) async fn replace(&self, name: &str, head: Vec<u8>, body: Option<Tensor>) -> Result<()> {
+    /// Writes an object durably, in place of any of that name. The write may land again at any later time, so a bucket's name must
+    /// never be given other contents.
+    pub async fn replace(&self, name: &str, head: impl Into<Bytes>, body: Option<Tensor>) -> Result<()> {
         parse(name)?;
         self.prove_identity_before_writing().await?;
-        self.put(name, head, body, Mode::Replace).await.map(drop)
+        self.put(name, head.into(), body, Mode::Replace).await.map(drop)
     }
 
     /// Writes a record durably, unless the name is taken. Of any that race, one wins.
     pub async fn create(&self, name: &str, contents: impl Into<Vec<u8>>) -> Result<Created> {
-        let contents = contents.into();
+        self.create_shared(name, contents.into().into()).await
+    }
+
+    async fn create_shared(&self, name: &str, contents: Bytes) -> Result<Created> {
         if contents.len() as u64 > MAX_RECORD_BYTES {
             let why = format!("{name} would have {} bytes, and so could not be read back", contents.len());
             return Err(StoreError::Invalid(why));
@@ -34,6 +39,14 @@ impl Store {
         }
         let created = self.put(name, contents, None, Mode::IfAbsent).await?;
         self.prove_identity().await.map(|()| created)
+    }
+
+    /// Like [`Self::create`], and says whether the name then has these very contents.
+    ///
+    /// Rule: to find one's own bytes there is success, since any request may have been sent twice.
+    pub async fn write_once(&self, name: &str, contents: Bytes) -> Result<bool> {
+        Ok(self.create_shared(name, contents.clone()).await? == Created::New
+            || self.get(name).await?.is_some_and(|found| found == contents))
     }
 
     /// A record's contents, if there is one.
@@ -59,7 +72,7 @@ impl Store {
         contents
     }
 
-    pub(super) async fn read_record(&self, name: &str) -> Result<Option<Vec<u8>>> {
+    pub(crate) async fn read_record(&self, name: &str) -> Result<Option<Vec<u8>>> {
         let (fetched, proof) = self.fetch(name, 0..=MAX_RECORD_BYTES).await?;
         match proof.map(|()| fetched)? {
             Fetched::Missing => Ok(None),

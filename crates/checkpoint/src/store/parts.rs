@@ -42,11 +42,13 @@ impl Store {
             };
             outcome.map_err(|error| self.unavailable(name, error))
         };
-        self.in_either_layer(&part.path, link).await.map(|()| Part { path: name.into(), ..part.clone() })
+        self.in_either_layer(&part.path, link).await?;
+        self.prove_identity_after_writing(name).await.map(|()| Part { path: name.into(), ..part.clone() })
     }
 
     async fn put_part(&self, name: &str, Encoded { head, values }: Encoded) -> Result<()> {
-        self.replace(name, head, Some(values)).await
+        self.replace(name, head, Some(values)).await?;
+        self.prove_identity_after_writing(name).await
     }
 
     /// Reads a part, and makes sure that it is exactly what was written.

@@ -3,6 +3,8 @@
 use std::sync::PoisonError;
 use std::time::{Duration, Instant};
 
+use stepwise_ledger::manifest::{initializers_of, origin_of};
+
 use super::{Backend, Store};
 use crate::{Result, identity};
 
@@ -15,7 +17,7 @@ impl Store {
     ///
     /// Rule: a bucket is believed to lack something only if it says so both before and after a proof of its identity.
     pub(super) fn is_doubted(&self) -> bool {
-        self.identity.is_some() && matches!(self.backend, Backend::Bucket(_))
+        self.identity.is_some() && self.is_bucket()
     }
 
     /// Rule: a store proves that it is this cluster's to every process that writes to it or believes it.
@@ -25,6 +27,14 @@ impl Store {
         *self.proved_at.lock().unwrap_or_else(PoisonError::into_inner) =
             mismatch.is_none().then(Instant::now);
         mismatch.map_or(Ok(()), |reason| Err(self.away(&reason)))
+    }
+
+    /// Rule: a first value counts as written only if its life was still the store's afterwards. A save's part that has gone astray is
+    /// found missing and is written again from its shard, but this may soon have no source.
+    pub(super) async fn prove_identity_after_writing(&self, name: &str) -> Result<()> {
+        let is_first_value =
+            origin_of(name).is_some_and(|(folder, _)| name.starts_with(&initializers_of(folder)));
+        if is_first_value { self.prove_identity().await } else { Ok(()) }
     }
 
     /// This only keeps litter out of other stores. A write counts once a later call has found the identity too.

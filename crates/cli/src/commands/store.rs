@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
-use stepwise_checkpoint::{Backup, Findings, Store, StoreError};
+use stepwise_checkpoint::{Backup, Findings, PutBack, Store, StoreError};
 
 use super::target::show;
 use crate::local::{DEFAULT_DATA, Folder};
@@ -42,7 +42,7 @@ enum Action {
         #[command(flatten)]
         target: Target,
     },
-    /// Delete what the store held before a backup was put back, and an earlier release's unneeded files. Never run this beside `put-back`
+    /// Delete what the store held before a backup was put back, and an earlier release's unneeded files. A `put-back` that is running fails
     Clean {
         #[command(flatten)]
         target: Target,
@@ -92,21 +92,27 @@ impl Action {
                     "the backup is not whole:\n{}",
                     lines(&findings).trim_end()
                 );
-                format!("{}The backup is whole. Workspaces: {}\n", lines(&findings), backup.workspaces())
+                let verdict = match findings.notes.is_empty() {
+                    true => "The backup is whole",
+                    false => {
+                        "The backup lacks those older checkpoints, but has every last save, name and end of a loop"
+                    }
+                };
+                format!("{}{verdict}. Workspaces: {}\n", lines(&findings), backup.workspaces())
             }
             Self::PutBack { backup, target, incomplete } => {
-                let (store, backup) = (target.open()?, Backup::open(&Store::open(&backup)?).await?);
-                let before = store.shown_identity().await.ok().flatten();
-                let findings = match backup.put_back(&store, !incomplete).await {
-                    Err(error @ StoreError::NotWhole { .. }) => {
-                        anyhow::bail!(
-                            "{error}\nUse another backup, or add --incomplete to put back what is whole"
-                        )
-                    }
-                    outcome => outcome?,
-                };
-                let (place, workspaces) = (store.location(), backup.workspaces());
-                let way_back = before.map(|identity| {
+                let (store, backup) = (target.open()?, Store::open(&backup)?);
+                let PutBack { findings, workspaces, replaced } =
+                    match store.put_back(&backup, !incomplete).await {
+                        Err(error @ StoreError::NotWhole { .. }) => {
+                            anyhow::bail!(
+                                "{error}\nUse another backup, or add --incomplete to put back what is whole"
+                            )
+                        }
+                        outcome => outcome?,
+                    };
+                let place = store.location();
+                let way_back = replaced.map(|identity| {
                     format!(
                         "What it held before takes room until you run `stepwise store clean`. To have that again instead, \
                          write '{identity}' in its file 'identity', and put the store back onto itself\n"

@@ -177,14 +177,22 @@ impl ShowCheckpoints {
     }
 
     fn list(&self, workspaces: &[Vitals]) -> anyhow::Result<()> {
-        let found = workspaces.iter().flat_map(|of| of.checkpoints.iter().map(move |it| (&of.status, it)));
-        let found = found.map(|(of, it)| (of.name.as_str(), it, of.checkpoint.as_ref() == Some(it)));
+        let found = workspaces.iter().flat_map(|of| {
+            of.checkpoints.iter().map(|it| {
+                let current = of.status.checkpoint.as_ref() == Some(it);
+                (of.status.name.as_str(), it, current, of.damaged_checkpoints.contains(&it.id))
+            })
+        });
         if self.target.json {
-            let object = |(name, it, current): (&str, &Checkpoint, bool)| json!({"workspace": name, "id": it.id, "step": it.step, "bytes": it.bytes, "names": it.names, "ends_loop": it.ends_loop, "current": current});
+            let object = |(name, it, current, damaged): (&str, &Checkpoint, bool, bool)| json!({"workspace": name, "id": it.id, "step": it.step, "bytes": it.bytes, "names": it.names, "ends_loop": it.ends_loop, "current": current, "damaged": damaged});
             return show(format!("{}\n", json!({"checkpoints": found.map(object).collect::<Vec<_>>()})));
         }
-        let row = |(name, it, current): (&str, &Checkpoint, bool)| {
-            let notes = [(it.ends_loop, "the end of a loop"), (current, "a rollback comes here")];
+        let row = |(name, it, current, damaged): (&str, &Checkpoint, bool, bool)| {
+            let notes = [
+                (damaged, "damaged: it cannot be restored"),
+                (it.ends_loop, "the end of a loop"),
+                (current, "a rollback comes here"),
+            ];
             let note =
                 Vec::from_iter(notes.iter().filter(|(holds, _)| *holds).map(|(_, note)| *note)).join("; ");
             [

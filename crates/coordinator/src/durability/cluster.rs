@@ -127,7 +127,7 @@ impl ClusterDurability {
                 None => _ = self.identification.advance(cx),
             };
         }
-        self.strays.on_answer(cx, self.recovery.listed(), call, answer);
+        self.strays.on_answer(cx, (self.recovery.listed(), self.recovery.range_tombstone()), call, answer);
         self.recovery.on_answer(cx, &self.memos, call, answer);
         self.follow_recovery(cx);
         self.tombstones.on_answer(cx, call, answer);

@@ -51,6 +51,8 @@ impl Monitor {
     ) -> Vitals {
         let metadata = cx.metadata(self.id);
         let users = metadata.owner.iter().chain(&metadata.shared);
+        let damaged =
+            metadata.checkpoints.iter().filter(|it| cx.state(self.id).saving.damage_in(it).is_some());
         Vitals {
             status,
             identity: metadata.folder.clone(),
@@ -60,6 +62,7 @@ impl Monitor {
             outcomes: self.meter.outcomes.outcomes(cx.now),
             saved_seconds_ago: saved_at.map(|at| (cx.now - at).as_secs_f64()),
             checkpoints: metadata.summaries(),
+            damaged_checkpoints: damaged.map(|it| it.id()).collect(),
             rollbacks: metadata.losses.len() as u32,
             last_rollback: metadata.losses.last().map(|loss| loss.reason.clone()),
             plans,

@@ -141,16 +141,28 @@ fn a_workspace_without_its_manifest_is_shown_until_that_is_back_or_its_files_are
 }
 
 #[test]
-fn parts_beside_a_mere_draft_of_history_do_not_pass_for_such_a_workspace() {
-    let mut world = recovering();
-    release_history(&mut world);
-    world.store.retain(|path, _| !path.starts_with("manifests/w-"));
-    let is_history = |path: &String| path.starts_with("workspaces/w-") && path.contains("/history/");
-    let history = Vec::from_iter(world.store.extract_if(.., |path, _| is_history(path)));
-    world.store.extend(history.into_iter().map(|(path, bytes)| (path + ".0123.unpublished", bytes)));
-    lose_log_and_agents(&mut world);
-    world.pass(seconds(10));
-    assert_eq!(unrecoverable(&mut world), [""; 0]);
+fn parts_beside_a_mere_draft_of_history_pass_for_such_a_workspace_unless_it_was_dropped() {
+    for is_dropped in [true, false] {
+        let mut world = recovering();
+        world.settings.most_tombstones = 0;
+        release_history(&mut world);
+        let is_left = |(path, _): &(String, _)| path.starts_with("workspaces/w-");
+        let left = Vec::from_iter(world.store.clone().into_iter().filter(is_left));
+        if is_dropped {
+            world.elect();
+            let mut client = client_of(&mut world, "w", "dropper");
+            world.call(&mut client, Request::DropWorkspace).unwrap();
+            world.pass(seconds(10));
+        }
+        world.store.retain(|path, _| !path.contains("/w-"));
+        for (path, bytes) in left {
+            let ending = if path.contains("/history/") { ".0123.unpublished" } else { "" };
+            world.store.insert(path + ending, bytes);
+        }
+        lose_log_and_agents(&mut world);
+        world.pass(seconds(10));
+        assert_eq!(unrecoverable(&mut world).is_empty(), is_dropped);
+    }
 }
 
 #[test]

@@ -105,7 +105,7 @@ enum StoredTaskKind {
 /// Real numbers are the shortest decimal strings that read back exactly. JSON's own numbers need not.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
-enum StoredInitializer {
+pub(super) enum StoredInitializer {
     /// A scalar or the whole value, as little-endian elements in base64.
     Value { shape: Vec<usize>, base64: String },
     Uniform {
@@ -254,7 +254,7 @@ impl StoredDeclaration {
 }
 
 impl StoredInitializer {
-    fn new(init: &Initializer) -> Self {
+    pub fn new(init: &Initializer) -> Self {
         let real = |value: f64| format!("{value:?}");
         match *init {
             Initializer::Value(ref value) => {

@@ -166,7 +166,7 @@ impl Collector {
 
     /// Stops a backup from standing in, once a later manifest has been found whole beside it.
     pub fn retire_backup(&self, cx: &mut Context, backup: &ManifestName) -> StoreCallId {
-        super::delete(cx, Some(self.id), vec![backup.backup_mark()])
+        super::delete(cx, Some(self.id), vec![backup.backup_mark(), backup.copy_mark()])
     }
 
     /// Takes any answer of the store's.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_ledger::Ledger;
 use stepwise_ledger::manifest::{
-    ALLOWANCES, ManifestName, RANGE_TOMBSTONES, Serial, is_copy_mark, manifests_of, stem_of_folder,
+    ALLOWANCES, ManifestName, Marks, RANGE_TOMBSTONES, Serial, is_copy_mark, manifests_of, stem_of_folder,
 };
 
 use crate::durability::garbage::compaction::{copied_stems, count_tombstones};
@@ -63,10 +63,13 @@ pub(in crate::durability) fn find_gaps(ledger: &Ledger, expected: &Expected, pat
     names.sort();
     let newest: BTreeMap<_, _> = names.iter().map(|name| (name.stem.as_str(), name)).collect();
     let is_lacking = |stem: &str| newest.get(stem).map(|name| &name.serial) < expected.manifests.get(stem);
+    let marks = Marks::among(paths);
     let is_revived = |(folder, tombstone): &&(String, Serial)| {
         let stem = stem_of_folder(folder);
         ledger.past_drops.tombstone_of(folder) == Some(*tombstone)
-            && newest.get(stem).is_some_and(|name| !name.is_tombstone && name.serial < *tombstone)
+            && newest.get(stem).is_some_and(|name| {
+                !name.is_tombstone && name.serial < *tombstone && !marks.is_new_copy(name)
+            })
             && ledger.unrecovered().all(|other| other != stem)
             && ledger.folders().all(|other| stem_of_folder(other) != stem)
     };

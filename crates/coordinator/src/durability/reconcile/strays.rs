@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
-use stepwise_ledger::manifest::{self, ManifestName, Serial, WORKSPACES, stem_of_folder};
+use stepwise_ledger::manifest::{self, ManifestName, RangeTombstone, Serial, WORKSPACES, stem_of_folder};
 use stepwise_protocol::client::Error;
 
 use super::gaps::ByStem;
@@ -44,14 +44,15 @@ pub(in crate::durability) struct Strays {
 #[derive(Debug)]
 enum Lookup {
     Manifests(StoreCallId),
-    Files(StoreCallId),
+    /// With whether a copy of the workspace has begun.
+    Files(StoreCallId, bool),
     Ended(Finding, Duration),
 }
 
 #[derive(Debug)]
 enum Finding {
     Free,
-    /// This folder holds a save, and there is no manifest.
+    /// This folder has files, and there is no manifest.
     Orphaned(String),
     Unknown,
 }
@@ -115,11 +116,11 @@ impl Strays {
         self.lookups.retain(|_, lookup| !matches!(lookup, Lookup::Ended(_, at) if now - *at >= STORE_RETRY));
     }
 
-    /// Takes any answer of the store's. The `recovered` manifests are those that it had at the start of the term.
+    /// Takes any answer of the store's. The `recovered` manifests and the range tombstone are those that it had at the start of the term.
     pub fn on_answer(
         &mut self,
         cx: &mut Context,
-        recovered: &ByStem,
+        (recovered, range_tombstone): (&ByStem, Option<&RangeTombstone>),
         call: StoreCallId,
         answer: &StoreResult,
     ) {
@@ -141,6 +142,7 @@ impl Strays {
                     None => {
                         *lookup = Lookup::Files(
                             cx.store(None, StoreCall::ListAllLives(manifest::namesakes_of(stem))),
+                            paths.iter().any(|path| manifest::is_copy_mark(path)),
                         );
                         return;
                     }
@@ -161,9 +163,15 @@ impl Strays {
                     }
                 }
             }
-            (_, Ok(StoreOutput::Listed(paths))) => manifest::saved_folders(paths)
-                .first()
-                .map_or(Finding::Free, |&it| Finding::Orphaned(it.into())),
+            (&Lookup::Files(_, is_copy), Ok(StoreOutput::Listed(paths))) => {
+                let was_dropped = |folder: &str, newest| {
+                    !is_copy
+                        && (cx.ledger.past_drops.tombstone_of(folder) > Some(newest)
+                            || range_tombstone.is_some_and(|it| it.drops(folder, newest)))
+                };
+                let orphans = manifest::orphans_among(paths, was_dropped);
+                orphans.first().map_or(Finding::Free, |&it| Finding::Orphaned(it.into()))
+            }
             _ => Finding::Unknown,
         };
         self.has_all_stems &= !(self.unknown_stems.remove(stem) && matches!(finding, Finding::Unknown));
@@ -188,7 +196,7 @@ impl Strays {
 
 impl Lookup {
     fn awaits(&self, call: StoreCallId) -> bool {
-        matches!(self, Self::Manifests(awaited) | Self::Files(awaited) if *awaited == call)
+        matches!(self, Self::Manifests(awaited) | Self::Files(awaited, _) if *awaited == call)
     }
 }
 

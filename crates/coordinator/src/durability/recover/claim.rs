@@ -7,7 +7,7 @@ use stepwise_ledger::change::Change;
 use stepwise_ledger::format::{decode_fence, encode_fence};
 use stepwise_ledger::lineage::{Holder, Lineage};
 use stepwise_ledger::lives::{LifeEdit, Regression};
-use stepwise_ledger::manifest::{FENCES, MANIFESTS, ManifestName, Token, fence_path, fence_token};
+use stepwise_ledger::manifest::{FENCES, MANIFESTS, ManifestName, Marks, Token, fence_path, fence_token};
 use stepwise_protocol::coverage::Probe;
 
 use crate::context::Context;
@@ -129,7 +129,9 @@ impl Claim {
                 look_further(cx, Head { leader, lineage, ..Head::default() })
             }
             (Stage::ListManifests(head), Ok(StoreOutput::Listed(paths))) => {
-                let serials = paths.iter().filter_map(|path| Some(ManifestName::parse(path)?.serial));
+                let (marks, names) =
+                    (Marks::among(paths), paths.iter().filter_map(|path| ManifestName::parse(path)));
+                let serials = names.filter(|name| !marks.is_copy(name)).map(|name| name.serial);
                 let newest = serials.filter(|serial| serial.token == head.lineage.last).max();
                 let count = if is_ours(cx, &head) { 0 } else { newest.unwrap_or_default().count };
                 Stage::Judge(Head { count, lacks: find_lack(&cx.ledger, &head, paths), ..head })

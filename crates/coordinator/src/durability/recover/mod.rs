@@ -12,7 +12,7 @@ use stepwise_ledger::format::{self, Decoded, Flaw};
 use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::lives::Regression;
 use stepwise_ledger::manifest::{
-    self, ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, RangeTombstone,
+    self, ALLOWANCES, MANIFESTS, ManifestName, Marks, RANGE_TOMBSTONES, RangeTombstone,
 };
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::coverage::Probe;
@@ -49,6 +49,7 @@ pub(super) struct Recovery {
     listed: ByStem,
     /// The manifests that came back with a backup.
     backups: BTreeMap<String, ManifestName>,
+    marks: Marks,
     histories: Histories,
 }
 
@@ -128,7 +129,7 @@ impl Recovery {
                 Ok(file @ (StoreOutput::Got(Some(_)) | StoreOutput::Manifest(_))),
             ) => {
                 let name = rest.pop().expect("one is being read");
-                match take_in(cx, &name, file, &mut self.range_tombstone) {
+                match take_in(cx, &name, file, &self.marks, &mut self.range_tombstone) {
                     Ok(Some(mut decoded)) => {
                         let backup = self.backups.remove(&name.stem);
                         if backup.is_some() {
@@ -187,6 +188,11 @@ impl Recovery {
         &self.listed
     }
 
+    /// The newest that the store had then.
+    pub fn range_tombstone(&self) -> Option<&RangeTombstone> {
+        self.range_tombstone.as_ref()
+    }
+
     /// Decides from the names of the manifests whether the log is old, and which of them must be read.
     fn compare(&mut self, cx: &mut Context, lineage: Lineage, paths: &[String]) -> Stage {
         let mut by_stem = ByStem::new();
@@ -207,13 +213,18 @@ impl Recovery {
         // A log that is known to be whole has every workspace of its own, so any other has been copied here.
         let is_copy = |name: &ManifestName| ledger.claimed.is_some() && !known.contains(name.stem.as_str());
         let is_ahead = |name: &ManifestName| name.stem != ALLOWANCES && name.serial > ledger.serial;
-        if ledger.recovered && newest().any(|name| is_ahead(name) && !is_copy(name)) {
+        self.marks = Marks::among(paths);
+        let written_here =
+            || by_stem.values().filter_map(|names| names.iter().rfind(|it| !self.marks.is_copy(it)));
+        if ledger.recovered && written_here().any(|name| is_ahead(name) && !is_copy(name)) {
             Probe::StoreAheadOfLog.hit();
             distrust_log(cx, "the store");
             return Stage::Done;
         }
         // A leader whose fence had been the highest may have gone on writing until this claim began.
-        if newest().any(|name| known.contains(name.stem.as_str()) && ledger.lineage.excludes(name.serial)) {
+        if written_here()
+            .any(|name| known.contains(name.stem.as_str()) && ledger.lineage.excludes(name.serial))
+        {
             leave_lineage(cx);
             return Stage::Done;
         }
@@ -248,6 +259,7 @@ fn take_in(
     cx: &mut Context,
     name: &ManifestName,
     file: &StoreOutput,
+    marks: &Marks,
     range_tombstone: &mut Option<RangeTombstone>,
 ) -> Result<Option<Decoded>, Flaw> {
     const MISPLACED: &str = "it belongs under another name";
@@ -276,12 +288,14 @@ fn take_in(
     if metadata.serial != name.serial || stems != [&name.stem; 2] {
         return Err(MISPLACED.into());
     }
-    if cx.ledger.past_drops.tombstone_of(&metadata.folder) > Some(name.serial) {
+    if cx.ledger.past_drops.tombstone_of(&metadata.folder) > Some(name.serial) && !marks.is_new_copy(name) {
         cx.record(Change::RepeatDrop(metadata.folder));
         return Ok(None);
     }
-    // It came late, or an operator has copied it here. Nothing is deleted, since only the operator knows which.
-    if range_tombstone.as_ref().is_some_and(|it| it.drops(&metadata.folder, name.serial)) {
+    // It came late, or an operator has copied it here by hand. Nothing is deleted, since only the operator knows which.
+    if !marks.is_copy(name)
+        && range_tombstone.as_ref().is_some_and(|it| it.drops(&metadata.folder, name.serial))
+    {
         tracing::warn!(
             workspace = metadata.name,
             "the store has a manifest of a dropped workspace. If it is wanted, delete {MANIFESTS}{RANGE_TOMBSTONES} there and restart the leader"

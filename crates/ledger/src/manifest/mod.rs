@@ -5,7 +5,7 @@
 //! manifests/STEM/SERIAL                          the newest describes the workspace with that name,
 //! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
 //! manifests/STEM/SERIAL.backup                   says that one was put back, and stands in until a later one is whole
-//! manifests/STEM/SERIAL.copying                  says that a workspace with that name is being copied here
+//! manifests/STEM/SERIAL.copying                  says that one is of a copy, which no cluster has taken in yet
 //! manifests/tombstones/SERIAL                    the newest drops every older workspace that it does not name
 //! manifests/allowances/SERIAL                    the newest has every quota and priority
 //! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys
@@ -18,13 +18,19 @@
 //! name contains a fencing token, so none is ever used for two different things. [`super::format`] says what is in
 //! the objects. The drivers add the store's [life](stepwise_protocol::store_identity) to the name of each file.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod listings;
+
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::StepNumber;
 use twox_hash::XxHash3_64;
+
+pub use self::listings::{
+    Marks, backups_among, creation_of, is_draft, is_store_path, origin_of, orphans_among,
+};
 
 /// The folder of the objects by which leaders claim their fencing tokens.
 pub const FENCES: &str = "fences/";
@@ -36,6 +42,10 @@ pub const WORKSPACES: &str = "workspaces/";
 pub const ALLOWANCES: &str = "allowances";
 /// Takes the place of a stem for range tombstones, each of which stands for all the tombstones before it.
 pub const RANGE_TOMBSTONES: &str = "tombstones";
+/// Ends the name of a part that is being written to a folder, or whose writer died.
+pub const PART_DRAFT: &str = ".unfinished";
+/// The same for a record.
+pub const RECORD_DRAFT: &str = ".unpublished";
 const TOMBSTONE_SUFFIX: &str = ".dropped";
 const BACKUP_SUFFIX: &str = ".backup";
 const COPY_SUFFIX: &str = ".copying";
@@ -126,7 +136,8 @@ impl ManifestName {
         self.path() + BACKUP_SUFFIX
     }
 
-    /// The empty object that comes before the files of a workspace which is copied to a store, so that they are not taken for a drop's leftovers.
+    /// The empty object which says that this manifest is a copy's. It comes before the workspace's files, and stays until a cluster has
+    /// written a whole manifest of its own, so that nothing of the copy is taken for a drop's leftovers.
     pub fn copy_mark(&self) -> String {
         self.path() + COPY_SUFFIX
     }
@@ -151,27 +162,6 @@ impl RangeTombstone {
     pub fn drops(&self, folder: &str, newest: Serial) -> bool {
         newest < self.serial && !self.spared.contains(folder) && !self.spared.contains(stem_of_folder(folder))
     }
-}
-
-/// By stem, the manifests among these `paths` that have a [backup's mark](ManifestName::backup_mark) beside them.
-pub fn backups_among(paths: &[String]) -> BTreeMap<String, ManifestName> {
-    let marked: BTreeSet<_> = paths.iter().filter_map(|path| path.strip_suffix(BACKUP_SUFFIX)).collect();
-    let present = paths.iter().filter(|path| marked.contains(path.as_str()));
-    present.filter_map(|path| ManifestName::parse(path)).map(|name| (name.stem.clone(), name)).collect()
-}
-
-/// The folders among these `paths` with both history and parts. One or the other alone may have landed late, after a drop.
-pub fn saved_folders(paths: &[String]) -> BTreeSet<&str> {
-    let (mut with_history, mut with_parts) = (BTreeSet::new(), BTreeSet::new());
-    for path in paths.iter().filter_map(|path| path.strip_prefix(WORKSPACES)) {
-        match path.splitn(3, '/').collect::<Vec<_>>()[..] {
-            // A draft has further endings. One that an earlier release left may have outlasted its workspace.
-            [folder, "history", file] if file.matches('.').count() == 1 => with_history.insert(folder),
-            [folder, "parts", _] => with_parts.insert(folder),
-            _ => false,
-        };
-    }
-    &with_history & &with_parts
 }
 
 /// The object whose creation claims this token.

@@ -1,0 +1,41 @@
+//! What tells a checkpoint's values from any others. Its id does not, since each store counts those from the start.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use super::variable::StoredInitializer;
+use crate::catalog::SavedState;
+
+/// A hash of all that a checkpoint's values are made from. Exports keep it, so the way in which it is made must never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// Of the workspace's folder and the parts' checksums. The exports of release 0.3 have only this.
+    parts: u64,
+    /// Of each variable's name, its initializer, and how many of those parts it has.
+    variables: u64,
+}
+
+impl SavedState {
+    /// Its digest, given its workspace's folder.
+    pub fn digest(&self, folder: &str) -> Digest {
+        let (mut parts, mut variables) = (folder.as_bytes().to_vec(), 0);
+        for saved in self.variables.values() {
+            let (variable, own) = (&saved.declaration.variable, saved.parts_for(saved.rows()));
+            parts.extend(own.iter().flat_map(|part| part.checksum.to_le_bytes()));
+            let source = (&variable.name, StoredInitializer::new(&variable.init), own.len());
+            variables = XxHash3_64::oneshot_with_seed(
+                variables,
+                &serde_json::to_vec(&source).expect("it is plain data"),
+            );
+        }
+        Digest { parts: XxHash3_64::oneshot(&parts), variables }
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}{:016x}", self.parts, self.variables)
+    }
+}

@@ -1,0 +1,65 @@
+/* Preloaded, it gives a process the oddities whose names are defined. */
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <string.h>
+
+#ifdef NO_LINKS
+int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
+    errno = EPERM;
+    return -1;
+}
+#endif
+
+#ifdef ONE_PROCESS_ID
+int getpid(void) { return 2; }
+#endif
+
+#ifdef REMEMBERS_ABSENCE
+/* As in an NFS client, a fence that was missing stays so until its folder is opened or written to. */
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static char absent[256];
+
+int open64(const char *path, int flags, int mode) {
+    int (*real)(const char *, int, int) = dlsym(RTLD_NEXT, "open64");
+    const char *name = strstr(path, "/fences/");
+    if (!name) return real(path, flags, mode);
+    pthread_mutex_lock(&lock);
+    if (flags & 0100) absent[0] = 0;
+    int file = real(strcmp(name, absent) ? path : "", flags, mode);
+    if (file < 0) strncpy(absent, name, sizeof absent - 1);
+    pthread_mutex_unlock(&lock);
+    return file;
+}
+
+DIR *opendir(const char *path) {
+    DIR *(*real)(const char *) = dlsym(RTLD_NEXT, "opendir");
+    pthread_mutex_lock(&lock);
+    if (strstr(path, "/fences")) absent[0] = 0;
+    pthread_mutex_unlock(&lock);
+    return real(path);
+}
+#endif
+
+#ifdef FILLS_AT
+/* The disk is full from when such a file is to be made, after a manifest, until a workspace's file is deleted. */
+static _Atomic int has_manifest, is_full;
+
+int open64(const char *path, int flags, int mode) {
+    int (*real)(const char *, int, int) = dlsym(RTLD_NEXT, "open64");
+    if (flags & 0100 && strstr(path, "/manifests/")) has_manifest = 1;
+    if (flags & 0100 && has_manifest && strstr(path, FILLS_AT)) is_full = 1;
+    if (!(flags & 0100 && is_full)) return real(path, flags, mode);
+    errno = ENOSPC;
+    return -1;
+}
+
+int unlink(const char *path) {
+    int (*real)(const char *) = dlsym(RTLD_NEXT, "unlink");
+    if (is_full && strstr(path, "/workspaces/")) has_manifest = is_full = 0;
+    return real(path);
+}
+#endif
