@@ -1,5 +1,9 @@
 # Training stops if the store goes just after a save
 
+**Still open.** (other) If the store goes away just after a save that left nothing unsaved, the workspace's steps raise `Unavailable` until it is back. Nothing is lost, so retry them.
+
+**Found by** the second check of the promises, and again by the independent test pass on known bugs and review, at `dd8ab6c7`.
+
 **How it showed.** In [the second check](../promise-check-2.md), three writers were training a workspace. A save fell into a lull between their steps, and the store went away 20 ms later. The workspace committed
 nothing for all 40 s of the outage. Each step got `Unavailable` within the bound, and nothing was lost.
 
@@ -23,6 +27,6 @@ No design passes all three. In the second case and the third, the masters' disks
 
 [The first design](../when-the-log-is-gone-or-old.md) made the same choice for the same reason. A save that a later step has already followed, as one can after `start_save`, does not make a workspace idle.
 
-**Test.** `test_the_first_step_after_a_save_needs_the_store`, in
+**Test.** `test_training_goes_on_if_the_store_goes_just_after_a_save` in `tests/open_bugs/test_open_absent_stores.py` shows it. `test_the_first_step_after_a_save_needs_the_store`, in
 `test_stores.py`, holds the error to its bound. In the coordinator's `tests/old_disks.rs`, `a_stop_of_everything_just_after_a_save_is_no_loss` fails with the first fix, and
 `a_rest_does_not_end_behind_the_stores_back` forbids the second.

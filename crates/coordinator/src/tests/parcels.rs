@@ -84,6 +84,19 @@ fn a_snapshot_of_some_rows_pins_only_their_shards() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: paused_program_loses_its_snapshot")]
+fn a_client_that_pauses_for_minutes_in_a_read_is_not_told_of_an_outage() {
+    let (mut world, mut client) = started();
+    let pin = Request::PinRows(vec![("v".into(), 0..2)]);
+    let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut client, pin) else { panic!() };
+    let read = Request::Read(snapshot, "v".into(), Rows::Range(0..2));
+    world.call(&mut client, read.clone()).unwrap();
+    world.pass(seconds(125));
+    let answer = world.call(&mut client, read);
+    assert!(!matches!(answer, Err(Error::Unavailable(_))), "known issue: paused_program_loses_its_snapshot");
+}
+
+#[test]
 fn a_small_read_waits_for_the_record_of_a_step_only_if_it_sees_that_step() {
     for sees_step in [false, true] {
         let (mut world, mut trainer) = started();

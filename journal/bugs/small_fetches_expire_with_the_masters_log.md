@@ -1,0 +1,11 @@
+# Small fetches expire with the masters' log
+
+**Still open.** (other) If a step's answer is lost and then the masters' log is, the step raises `ResultExpired` however little it fetches, which ends a `sw.fit` that has `on_result`. The step has committed, so go on, or call `fit` again in the same run.
+
+**Found by** [the sixth check of the promises](../promise-check-6.md).
+
+**How it showed.** Two loops raised `ResultExpired` for fetches of under 300 bytes, when answers were lost and then the log. Their weights ended right. [The eighth check](../promise-check-8.md) saw it once more, when answers were lost and then steps. The documents allow it.
+
+**Likely cause.** Only the masters' log keeps fetches (`crates/ledger/src/fetches.rs`). A workspace that is recovered from the store knows that the step committed, and not what it fetched.
+
+**Test.** `test_the_small_fetches_of_a_saved_step_outlast_the_masters_log` in `tests/open_bugs/test_open_lost_answers.py`.

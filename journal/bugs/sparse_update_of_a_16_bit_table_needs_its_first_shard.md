@@ -1,0 +1,11 @@
+# A sparse update of a 16-bit table needs its first shard
+
+**Still open.** (other) A sparse update of a 16-bit table raises `Unavailable` while the machine of its first shard is away, even if its ids lie elsewhere. Retry it, or keep the table in float32.
+
+**Found by** the independent test pass on arithmetic, at `dd8ab6c7`.
+
+**How it showed.** With that machine frozen, `scatter_add` on the last row of a bfloat16 table failed. For a float32 table it commits at once.
+
+**Likely cause.** Every update reads and adds to one scalar, `NAME/roundings`, which lives with the first shard (`_counter_of` and `as_assignment` in `python/stepwise/_graph/rounding.py`).
+
+**Test.** `test_a_sparse_update_of_a_16_bit_table_needs_only_the_shards_of_its_ids` in `tests/open_bugs/test_open_neighbours.py`.

@@ -1,0 +1,53 @@
+# Failures that no expected failure shows
+
+These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a fix, or a test that is expected to fail. A seed's course changes with any change of timing, so replay it at the commit that is named, with `./run simulate --family FAMILY --trace SEED`.
+
+## Late calls
+
+- A client had not finished 120 s after all faults had healed, and its scrub had failed for making no headway. It has no diagnosis (`names` 1760025466 at `c06b35c6` and `dd8ab6c7`; [the seeds of 0.3](seeds-of-release-0-3.md)).
+- A step committed after 36.6 s, behind a restore, two freezes and its session's slowly failing step. The change that uncovered it was removed, and the cause remains (`relapses` 773002982, with `58c5c6cd` applied to `683f970e`; [more](bugs/step_behind_its_sessions_failing_step_ends_late.md)).
+- A read's pin succeeded after 38.5 s, behind steps that another session's had overtaken, while its task was frozen for 15.5 s (the same seed at `bf0fc842`; [more](bugs/read_behind_failing_steps_ends_late.md)).
+- The judge of time was loosened to pass that pin (`49cc4c70`). Whether the bound of 30 s allows that is still to be decided ([more](tests-that-changed-late-in-0.3.md)).
+- Later steps take up to half of a slow task's turns, so the earliest took 35.8 s beside short freezes. `98acd716` only narrowed that (`relapses` 310013210 and 620163049; [more](judging-the-time-bound.md)).
+- Steps ended after 33 to 111 s in seeds that were never traced. Some resembled a bug that has since been fixed (`relapses` 410054149, 410395049, 410436399 and 410488174 at `362d33d1`; [more](last-sweep-of-seeds.md)).
+- On an overloaded machine, 24 calls ended after 30.0 to 35.5 s. Without the client's own pauses, one still took 30.2 s (turnover, seed 83; [the eighth check](promise-check-8.md)).
+- A warm start of 1.3 MB raised `OutcomeUnknown` after 33.8 s, on a store that was flaky for 6.8 s and then away. The documents count from the store's silence ([the seventh check](promise-check-7.md)).
+
+## Errors that a recorded bug may explain
+
+- Nine calls got `OutcomeUnknown` from a store that was only slow, and blamed "one fault after another" (`slow_saves`, seed 121; [the twelfth check](promise-check-12.md)). [Straggling requests](bugs/small_saves_fail_on_a_store_that_only_straggles.md) give that error, but in other words.
+- By reading, copies of first values share their failures, as [one user's large saves](bugs/silent_writes_of_one_workspace_fail_its_users_other_save.md) do.
+
+## Limits of the bound that `docs/promises.md` states
+
+- A long step outlasts only one restart by a fault in five minutes, where it once lasted until the tenth. A test pins that.
+- A long step that faults undo over 30 s apart gets its error only at the second, or at the tenth if they are over five minutes apart. A test pins that too ([more](bugs/step_that_faults_keep_restarting_fails_late.md)).
+- A shard that is within reach for over a third of the time counts as reachable, as does a process that waits for a core or freezes for under 20 ms at a time. A call can wait for those without an error.
+- A client whose link delays every byte by 20 s is told that there is no leader, even while its answer is arriving ([more](bugs/buffered_answer_puts_off_the_error.md)).
+
+## Gaps in access and limits that the documents state
+
+- An agent gives a large fetch or read to any user with credentials who names its random 64-bit id, whoever owns the workspace. No public call gives or takes that id.
+- A task's tensors and heap can be read by its machine's other tasks, and forked workers share one address layout. So nothing would contain a flaw of memory safety ([more](waking-tasks-together.md)).
+- A user can take a task about a quarter past its memory limit. Warm starts and saves on a slow store add up to five eighths, and an eighth for each further user ([more](a-third-attack.md)).
+- A user can fill a store that is smaller than `store_bytes`, which is 16 TiB with no quota. Each agent enforces an upload's size alone, with slack.
+- A user can pause others for about a second with a plan near the limits, tens of thousands of variables or a large rollback, and for a second a gigabyte with one huge batch.
+- TLS handshakes that succeed are not paced and count against no user. The port on which agents exchange tensors has no pacing at all.
+- A revoked user is let in again, with no report, if a backup is put back while the masters' log and every agent are lost. No record of the revocation is then left, so no test could pass ([more](known-gaps.md)).
+- Without TLS everyone is an operator. Checkpoints are not signed, so whoever can write to the store can undo a revocation.
+
+## Leads, seen once or twice or only read in the code
+
+- 100 names of one workspace took 510 MB on the leader, against no limit.
+- Concurrent forks took a task to 1.7 times its limit.
+- With a limit of 256 descriptors, one user's sessions failed another's save.
+- A long read across two changes of leader failed, where it should start again.
+- Sparse steps failed for memory beside four snapshots.
+
+## Reasoned, or never tried
+
+- During an upgrade, a new kind of message drops the connection to an older peer. Nothing enforces the order that avoids it ([more](upgrades-without-a-stop.md)).
+- The twelfth check recorded none of these promises: an arriving step fails only for its own rows, a full link makes no machine slow, loads fail only for their own parts, and `after_stop`.
+- Small reads that do not wait for later records were not checked across a rollback ([the eleventh check](promise-check-11.md)).
+- Bulk data was judged only on a table of 12 MB, with faults of at most 7 s. A feed that the leader forwards has no test on a thin link.
+- [The design that kept workspaces apart](workspaces-apart-at-the-store.md) has two flaws, should it come back. With a full `TMPDIR` a scrub called a sound part damaged, and spilled reads counted against no user.
