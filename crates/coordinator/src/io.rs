@@ -37,6 +37,8 @@ pub enum Input {
     Report(ConnectionId, Report),
     /// More of a long message has arrived. An agent's heartbeats wait behind it, so this stands in for them.
     Arriving(ConnectionId),
+    /// An agent's report has arrived and waits behind other inputs, so the agent is not silent.
+    Queued(ConnectionId),
     /// An agent's machine has taken more of a backlog of commands, which can hold its heartbeats up. A frozen one's kernel does that too.
     Taking(ConnectionId),
     /// A client's or an agent's connection ended.

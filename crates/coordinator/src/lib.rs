@@ -150,6 +150,11 @@ impl Coordinator {
             Input::Backlogged(connection, is_behind) => self.backlogged(connection, is_behind),
             Input::Report(connection, report) => self.report(connection, report),
             Input::Arriving(connection) => self.report_arriving(connection),
+            Input::Queued(connection) => {
+                if let Some(machine) = self.cx.members.by_connection.get(&connection) {
+                    self.cx.members.machines[machine.index()].heard = Some(self.cx.now);
+                }
+            }
             Input::Taking(connection) => self.commands_taken(connection),
             Input::Disconnected(connection) => match self.cx.members.by_connection.get(&connection) {
                 Some(&machine) => self.lose(machine),
@@ -263,14 +268,19 @@ impl Coordinator {
             self.home_finder.find_new_homes(&mut self.cx, self.durability.recovering(), is_proven, is_saving);
         for (id, workspace) in &mut self.workspaces {
             self.payer.set(Some(self.cx.payer_of(*id)));
-            workspace.tick(&mut self.cx, rehomings.remove(id).unwrap_or_default());
+            let rehoming = rehomings.remove(id);
+            if workspace.takes_tick(&mut self.cx) || rehoming.is_some() {
+                workspace.tick(&mut self.cx, rehoming.unwrap_or_default());
+                self.cx.upkeep.note_awake(workspace.shards().copy_count());
+                self.dirty.insert(*id);
+            }
         }
         self.payer.set(None);
         self.cx.forget_old_strikes();
         self.count_usage();
         self.expel_clients();
         self.review_parcels();
-        self.dirty.extend(self.workspaces.keys());
+        self.cx.bound_kept_fetches(|id| self.workspaces[&id].is_in_use(now));
     }
 
     fn stored(&mut self, call: StoreCallId, outcome: Result<StoreOutput, String>) {

@@ -28,7 +28,7 @@ const CHECKS_UNTIL_STUCK: u32 = 100;
 /// A turn that outlasts that and then ends was no sign of being stuck. So later ones get twice as long, up to this many checks.
 const MOST_CHECKS_UNTIL_STUCK: u32 = 3000;
 
-/// Runs every term's coordinator, with its clients' and agents' sockets.
+/// Runs every term's coordinator, with its clients' sockets.
 pub(crate) struct CoordinatorThread {
     runtime: Handle,
     has_moved: Arc<AtomicBool>,

@@ -15,6 +15,7 @@ use stepwise_coordinator::{ConnectionId, Coordinator, Effect, Input, TICK};
 use stepwise_ledger::Applied;
 use stepwise_protocol::Term;
 use stepwise_protocol::client::Reply;
+use stepwise_protocol::control::Command;
 use stepwise_transport::{Connection, Peer, Service, next_connection_number};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -22,7 +23,7 @@ use tokio::time::MissedTickBehavior;
 
 use crate::audit::Audit;
 use crate::link::{
-    Arrival, Outbox, {self},
+    Arrival, Outbox, QueuedReports, {self},
 };
 use crate::planners::Planners;
 use crate::shares::{Share, Shares};
@@ -35,6 +36,7 @@ const INPUTS: usize = 256;
 type End = &'static str;
 
 struct LeaderTerm {
+    master: Arc<Master>,
     leadership: Leadership<Replicated>,
     coordinator: Coordinator,
     store: Store,
@@ -87,6 +89,7 @@ impl LeaderTerm {
             planners: master.planners.clone(),
             shares: Shares::default(),
             audit: Audit::default(),
+            master,
         }
     }
 
@@ -139,6 +142,11 @@ impl LeaderTerm {
 
     fn tick(&mut self, master: &Master) {
         self.handle(Input::StillStuck(master.node.reports()));
+        for (&id, outbox) in &self.links {
+            if matches!(outbox, Outbox::Agent(_, queued) if !queued.is_empty()) {
+                self.coordinator.handle(self.began.elapsed(), Input::Queued(id));
+            }
+        }
         self.handle(Input::Tick);
         self.shares.review(&self.coordinator);
         self.planners.start_due();
@@ -197,14 +205,15 @@ impl LeaderTerm {
 
     /// The transport has seen to it that only a node comes as an agent.
     fn admit(&mut self, mut connection: Connection) {
-        connection.move_to_this_runtime();
         let (id, inputs) = (ConnectionId(connection.number), self.inputs.clone());
         tracing::debug!(%id, service = ?connection.service, peer = %connection.peer, "connected");
         if connection.service == Service::Agent {
-            let (outbox, commands) = mpsc::unbounded_channel();
-            self.links.insert(id, Outbox::Agent(outbox));
-            self.tasks.spawn(link::carry_agent(id, connection, commands, inputs));
+            let ((outbox, commands), queued) = (mpsc::unbounded_channel(), QueuedReports::new());
+            self.links.insert(id, Outbox::Agent(outbox, queued.clone()));
+            let link = link::carry_agent(id, connection, commands, inputs, queued);
+            self.tasks.spawn_on(link, &self.master.agents_runtime);
         } else {
+            connection.move_to_this_runtime();
             let user = match &connection.peer {
                 Peer::User(name) => Some(name.clone()),
                 Peer::Node => None,
@@ -237,8 +246,13 @@ impl LeaderTerm {
                 }
             }
             Effect::Command(id, command) => {
-                if let Some(Outbox::Agent(outbox)) = self.links.get(&id) {
+                if let Some(Outbox::Agent(outbox, queued)) = self.links.get(&id) {
+                    let is_welcome = matches!(command, Command::Welcome(_));
                     let _ = outbox.send(command);
+                    if is_welcome {
+                        let answers = link::stand_in(self.master.clone(), queued.clone(), outbox.downgrade());
+                        self.tasks.spawn_on(answers, &self.master.agents_runtime);
+                    }
                 }
             }
             Effect::Close(id) => drop(self.links.remove(&id)),

@@ -90,10 +90,20 @@ fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().thread_stack_size(STACK_BYTES).build()
 }
 
+fn start_agents_thread() -> std::io::Result<tokio::runtime::Handle> {
+    let runtime = runtime()?;
+    let handle = runtime.handle().clone();
+    let thread = std::thread::Builder::new().name("agents".into()).stack_size(STACK_BYTES);
+    thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(handle)
+}
+
 /// What outlasts any one term.
 struct Master {
     node: Arc<Node<Replicated>>,
     thread: CoordinatorThread,
+    /// Carries the agents' links on a thread of its own, so that they are served during the coordinator's long turns.
+    agents_runtime: tokio::runtime::Handle,
     acceptor: Acceptor,
     planners: Planners,
     address: String,
@@ -137,6 +147,7 @@ async fn open(config: MasterConfig, listener: &mut Listener) -> Result<Arc<Maste
     Ok(Arc::new(Master {
         node,
         thread,
+        agents_runtime: start_agents_thread()?,
         acceptor: Acceptor::default(),
         planners: Planners::new(),
         address,

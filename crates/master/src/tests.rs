@@ -102,6 +102,39 @@ async fn a_busy_coordinator_costs_no_election() {
 }
 
 #[tokio::test]
+async fn an_agent_is_answered_while_the_coordinator_is_busy() {
+    use stepwise_protocol::control::{Command, Join, Report};
+
+    let masters = Masters::start().await;
+    let join = Join {
+        name: "machine".into(),
+        tasks: Vec::new(),
+        health: Default::default(),
+        workspaces: Vec::new(),
+        memo: None,
+        ..stepwise_encoding::samples::<Join>().remove(0)
+    };
+    // A disk that stalls may cause an election, but not every time.
+    for _ in 0..5 {
+        let leader = masters.leader(|_| true).await;
+        let answer = async {
+            let (mut reports, mut commands) =
+                connect(&leader.address, Service::Agent, &Security::Plain).await?.split::<Report, Command>();
+            reports.send(&Report::Join(Box::new(join.clone()))).await?;
+            while !matches!(commands.recv().await?, Command::Welcome(_)) {}
+            let _hold = hold_up(&leader).await;
+            reports.send(&Report::Heartbeat(Default::default())).await?;
+            while commands.recv().await? != Command::Pong {}
+            Ok::<_, stepwise_transport::Error>(())
+        };
+        if let Ok(Ok(())) = timeout(PATIENCE, answer).await {
+            return;
+        }
+    }
+    panic!("the agent would have hung up");
+}
+
+#[tokio::test]
 async fn stuck_coordinators_pass_the_lead_on_and_their_masters_go_on_voting() {
     let masters = Masters::start().await;
     let leader = masters.leader(|_| true).await;

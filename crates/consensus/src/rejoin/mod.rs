@@ -139,6 +139,10 @@ async fn look_after<M: Machine>(node: &Node<M>, incarnation: &Incarnation<M>) ->
             tracing::debug!(%error, "could not promote a learner yet");
         }
         if incarnation.replica.wants_snapshot(node.config.compact_bytes) {
+            // Raft keeps a number of entries behind a snapshot, however large they are. This bounds their bytes.
+            if let Some(last) = metrics.snapshot {
+                let _ = incarnation.raft.trigger().purge_log(last.index).await;
+            }
             let _ = incarnation.raft.trigger().snapshot().await;
         }
         // Otherwise its next incarnation would wait for peers that were replaced long ago.

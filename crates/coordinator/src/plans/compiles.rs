@@ -66,6 +66,10 @@ impl Plans {
         callers.any(|other| other.connection == caller.connection && other.call < caller.call)
     }
 
+    pub fn has_compiles(&self) -> bool {
+        !self.compiles.is_empty()
+    }
+
     pub fn open_session(&mut self, id: SessionId, user: Option<String>) {
         self.sessions.insert(id, SessionSteps { user, compiled: BTreeMap::new() });
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use stepwise_ledger::catalog::Entry;
 use stepwise_ledger::change::Edit;
 use stepwise_program::{MachineId, TaskId};
-use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::coverage::{Probe, count_work};
 use stepwise_protocol::{ShardId, Ticket, VariableId};
 
 use super::lagging::LaggingInventory;
@@ -32,6 +32,7 @@ const REPORTS_TAKE: Duration = Duration::from_millis(500);
 pub(super) struct Copies {
     /// When the holders are next reviewed, while all is settled.
     pub(super) review_at: Duration,
+    pub(super) reviewed_at: Duration,
     /// When holders changed, if more changes may follow from the inventory. Planning waits for those.
     unsettled_since: Option<Duration>,
     /// The shards that failed over, onto tasks that have work of their own, and the home that each had before.
@@ -113,7 +114,9 @@ impl Shards {
         if !is_due {
             return None;
         }
-        (self.copies.review_at, self.copies.unsettled_since) = (cx.now + REVIEW_EVERY, None);
+        self.copies.review_at = cx.now + REVIEW_EVERY.max(cx.upkeep.rest_after_scan(self.copy_count()));
+        (self.copies.reviewed_at, self.copies.unsettled_since) = (cx.now, None);
+        count_work(self.copy_count());
         self.forget_hopeless_destinations(cx);
         self.copies.displaced.retain(|shard, _| cx.metadata(self.id).catalog.contains_key(&shard.variable));
         let drained =

@@ -170,7 +170,7 @@ impl Shards {
                 *loading.entry(task).or_default() += 1;
                 parts += self.load(cx, copy);
             } else {
-                self.states.load_at = Some(cx.now + TICK);
+                self.states.load_at = Some(cx.now + TICK.max(cx.upkeep.rest_after_scan(self.copy_count())));
             }
         }
         if self.states.load_at.is_none() && self.states.loads.is_empty() {
@@ -344,8 +344,7 @@ impl Shards {
         if !self.has_unfinished_loads() {
             self.states.progress_at = cx.now;
         }
-        self.states.loads.insert(chore, (shard, task));
-        self.states.by_copy.insert((shard, task), State::Loading(0));
+        self.states.note_load(chore, (shard, task));
         parts
     }
 }

@@ -8,6 +8,7 @@ use stepwise_program::TaskId;
 use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::{ChoreId, ShardId, VariableId, Version};
 
+use super::Shards;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 
@@ -26,6 +27,8 @@ pub(super) struct CopyStates {
     /// When to look for those that are `Missing`, or that the store has failed, if there might be any.
     pub(super) load_at: Option<Duration>,
     pub(super) loads: BTreeMap<ChoreId, Holding>,
+    /// The last load that was begun for a copy. It may have ended.
+    last_loads: BTreeMap<Holding, ChoreId>,
     /// When the store first failed a load and how, unless some load has got further since.
     pub(super) stall: Option<(Duration, ChoreError)>,
     /// When the loads began, or one last got further.
@@ -60,9 +63,17 @@ impl CopyStates {
         self.load_at = Some(Duration::ZERO);
     }
 
+    pub fn note_load(&mut self, chore: ChoreId, copy: Holding) {
+        self.loads.insert(chore, copy);
+        self.last_loads.insert(copy, chore);
+        self.by_copy.insert(copy, State::Loading(0));
+    }
+
     /// Forgets a copy that is no longer live.
     pub fn forget(&mut self, shard: ShardId, task: TaskId) {
-        self.loads.retain(|_, loading| *loading != (shard, task));
+        if let Some(chore) = self.last_loads.remove(&(shard, task)) {
+            self.loads.remove(&chore);
+        }
         self.by_copy.remove(&(shard, task));
         self.made_at.remove(&(shard, task));
     }
@@ -141,10 +152,32 @@ impl CopyStates {
                 && entry.is_some_and(|entry| entry.holders(shard.index).any(|it| it == *task))
         });
         self.loads.retain(|_, copy| self.by_copy.contains_key(copy));
+        self.last_loads.retain(|_, chore| self.loads.contains_key(chore));
         for (&variable, entry) in metadata.catalog.iter() {
             for (index, task) in entry.holdings() {
                 self.by_copy.entry((ShardId { variable, index }, task)).or_insert(State::Unknown);
             }
         }
+    }
+}
+
+impl Shards {
+    pub fn copy_count(&self) -> usize {
+        self.states.by_copy.len()
+    }
+
+    /// When the holders were last reviewed.
+    pub fn reviewed_at(&self) -> Duration {
+        self.copies.reviewed_at
+    }
+
+    /// Whether no shard is being loaded, copied, moved or divided.
+    pub fn are_at_rest(&self) -> bool {
+        self.copies.are_settled()
+            && self.states.load_at.is_none()
+            && !self.has_unfinished_loads()
+            && self.streams.is_idle()
+            && self.moves.is_empty()
+            && self.successors.is_none()
     }
 }

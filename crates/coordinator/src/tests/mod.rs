@@ -25,6 +25,7 @@ mod long_steps;
 mod long_turns;
 mod loops;
 mod maintenance;
+mod many_workspaces;
 mod names;
 mod namesakes;
 mod notices;

@@ -11,6 +11,7 @@ mod barriers;
 mod contents;
 mod deadlines;
 mod inputs;
+mod naps;
 mod recovery;
 mod store_waits;
 mod turns;
@@ -47,6 +48,7 @@ pub(super) struct Workspace {
     monitor: Monitor,
     accounts: Accounts,
     store_waits: StoreWaits,
+    naps: naps::Naps,
     /// The listings of checkpoints whose workspaces have yet to be taken in from the store.
     listings: Vec<Listing>,
     /// The coordinator asks it directly about sessions, witnesses and replies.
@@ -75,6 +77,7 @@ impl Workspace {
             monitor: Monitor::new(id),
             accounts: Accounts::default(),
             store_waits: StoreWaits::default(),
+            naps: naps::Naps::default(),
             listings: Vec::new(),
             durability: WorkspaceDurability::new(cx, id),
             metadata_bytes: 0,
@@ -186,8 +189,10 @@ impl Workspace {
             has_long_step: self.steps.longest_run(now) > cx.settings.patience,
             must_delay_moves: &|| self.steps.must_delay_moves(None, now),
         };
-        let interruption = self.shards.review_copies(cx, &needs);
-        self.interrupt_for_shards(cx, interruption);
+        if !self.is_napping(cx) {
+            let interruption = self.shards.review_copies(cx, &needs);
+            self.interrupt_for_shards(cx, interruption);
+        }
         self.shards.load_shards(cx);
     }
 

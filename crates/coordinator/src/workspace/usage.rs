@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use stepwise_ledger::change::Edit;
 use stepwise_ledger::keeps::Keeps;
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::workspace::Metadata;
@@ -16,10 +15,6 @@ use crate::sharing::budget::{Budget, record_bytes_of_metadata};
 use crate::sharing::tenants::Usage;
 use crate::snapshots::keeps::release_loop_end;
 
-/// What all of a user's workspaces together keep of fetches, for retries. Each then keeps only [`LEAST_KEPT_BYTES`].
-const KEPT_FETCH_BYTES: u64 = 64 << 20;
-/// What a workspace may keep of fetches for retries, however much its owner's other workspaces keep.
-const LEAST_KEPT_BYTES: u64 = 512 << 10;
 /// A task is told its share of the store this many times within the time that it remembers it.
 const RENEWALS_A_LEASE: u32 = 4;
 
@@ -60,7 +55,6 @@ impl Workspace {
             queued_steps,
             queued_bytes: queued_bytes + cx.parcels.uncollected_in(self.id) as u64,
             snapshots: self.snapshots.count() as u64,
-            kept_fetch_bytes: cx.state(self.id).fetches.weight() as u64,
             store_bytes: self.store_bytes.bytes,
             spare_store_bytes: self.store_bytes.spare_bytes,
             store_chores: at_store.len() as u64,
@@ -105,17 +99,11 @@ impl Workspace {
         }
     }
 
-    /// Counts what is too slow to count for each request, and takes back kept fetches if the owner has too many.
+    /// Counts what is too slow to count for each request.
     pub(super) fn review_usage(&mut self, cx: &mut Context) {
         let state = cx.state(self.id);
         self.store_bytes.update(&state.metadata, cx.settings.checkpoints_kept);
         self.metadata_bytes = record_bytes_of_metadata(&state.metadata);
-        let (own, elsewhere) =
-            (state.fetches.weight() as u64, cx.used_elsewhere(self.id, |it| it.kept_fetch_bytes));
-        let most = KEPT_FETCH_BYTES.saturating_sub(elsewhere).max(LEAST_KEPT_BYTES);
-        if own > 2 * most {
-            cx.edit(self.id, Edit::TrimFetches(most as usize));
-        }
         self.shed_loop_end(cx);
     }
 

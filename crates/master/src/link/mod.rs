@@ -7,6 +7,7 @@
 mod agents;
 mod clients;
 mod requests;
+mod stand_in;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -20,8 +21,9 @@ use stepwise_protocol::control::Command;
 use stepwise_transport::Error;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-pub(crate) use self::agents::carry_agent;
+pub(crate) use self::agents::{QueuedReports, carry_agent};
 pub(crate) use self::clients::carry_client;
+pub(crate) use self::stand_in::stand_in;
 use crate::shares::Share;
 
 pub(crate) type Answer = (CallId, Result<Reply, client::Error>);
@@ -29,7 +31,7 @@ pub(crate) type Answer = (CallId, Result<Reply, client::Error>);
 /// The coordinator's end of a link. Dropping it closes the connection, after what was sent on it.
 pub(crate) enum Outbox {
     Client(mpsc::UnboundedSender<Answer>),
-    Agent(mpsc::UnboundedSender<Command>),
+    Agent(mpsc::UnboundedSender<Command>, QueuedReports),
 }
 
 /// An input on its way to the coordinator.
@@ -37,7 +39,7 @@ pub(crate) struct Arrival {
     pub input: Input,
     /// That of the client who sent it, if one did.
     pub share: Option<Arc<Share>>,
-    /// The room that it takes in that share, until it has been handled.
+    /// The room that it takes in that share, or among its agent's queued reports, until it has been handled.
     pub permits: [Option<OwnedSemaphorePermit>; 2],
 }
 

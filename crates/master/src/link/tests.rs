@@ -205,7 +205,7 @@ async fn what_a_silent_agent_takes_speaks_for_it_only_while_its_backlog_outlasts
     // While this runs, the runtime does not skip ahead to the next timer.
     let (_stop, stopped) = std::sync::mpsc::channel::<()>();
     tokio::task::spawn_blocking(move || stopped.recv());
-    tokio::spawn(carry_agent(ConnectionId(1), master, queued, inputs));
+    tokio::spawn(carry_agent(ConnectionId(1), master, queued, inputs, super::QueuedReports::new()));
     let feed =
         |pieces| (0..pieces).for_each(|_| outbox.send(Command::Refuse("x".repeat(PIECE_BYTES))).unwrap());
     let mut is_excused_after_taking = async |pieces| {

@@ -36,7 +36,6 @@ pub(crate) struct Usage {
     pub queued_steps: u64,
     pub queued_bytes: u64,
     pub snapshots: u64,
-    pub kept_fetch_bytes: u64,
     pub store_bytes: u64,
     /// What the ends of old loops take beside that. They give way to anything else, so they count against nothing.
     pub spare_store_bytes: u64,
