@@ -42,7 +42,7 @@ def embedding_bag(
     The bags are the last axis of `ids`. Or, with `lengths`, they lie end to end in a vector of ids. `weights`
     has the shape of `ids` and scales each row.
 
-    `parts` is for a table that is too large for one machine. It divides the shards into so many equal groups,
+    `parts` is for a table that is too large for one machine. It divides the rows into so many equal groups,
     and a bag's sum is that of its ids in the first group, plus that of its ids in the second, and so on. Each
     group then gets a machine, which sends one vector for each bag instead of the rows.
     """
@@ -93,10 +93,8 @@ def _sum_bags_in_parts(table: Any, parts: int, ids: sw.Tensor, lengths: Any, wei
         weights = sw.broadcast_to(sw.asarray(weights, table.computed_dtype), sw.shape(ids)).ravel()
     if lengths is not None:
         bags = sw.check(sw.size(bags, 0) == sw.size(flat, 0), "the lengths do not add up to the ids", bags)
-    each, longer = divmod(len(table), table.shards)
-    starts = [shard * each + min(shard, longer) for shard in range(0, table.shards, table.shards // parts)][
-        1:
-    ]
+    # The cuts decide the order of the sum, so they must not follow the shards.
+    starts = [part * len(table) // parts for part in range(1, parts)]
     flat = flat.astype("int64") if starts[-1] >= 2**31 else flat
     # An id that is out of range falls to the first part or the last, whose lookup refuses it.
     middles = ((flat >= start) & (flat < end) for start, end in itertools.pairwise(starts))

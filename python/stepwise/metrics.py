@@ -48,7 +48,10 @@ class StreamingAUC:
         """The negatives and the positives in each bin."""
         # For each bin, the count and the sum of the places of each class, and the sum of all their squares.
         self._moments = graph.variable(f"{name}/within_bins", (bins, 5), "int64", trainable=False)
-        graph._tallies.update([self.counts.name, self._moments.name])
+        # For each bin, the sums of the powers 0 to 4 of the places, which show whether most are tied.
+        self._powers = graph.variable(f"{name}/powers", (bins, 5), "float64", trainable=False)
+        self._variables = self.counts, self._moments, self._powers
+        graph._tallies.update(it.name for it in self._variables)
 
     def __repr__(self) -> str:
         return f"StreamingAUC({self.name!r}, bins={len(self.counts)})"
@@ -62,18 +65,23 @@ class StreamingAUC:
         ranks, sides = _rank_of(flat, len(self.counts) * _PLACES), _sides(classes > 0.5)
         bins, places = ranks // _PLACES, (ranks % _PLACES)[:, None]
         moments = sw.concatenate([sides, sides * places, places * places], axis=1)
-        updates = self.counts.scatter_add(bins, sides), self._moments.scatter_add(bins, moments)
+        offsets = (places - _PLACES // 2).astype("float64")
+        squares = offsets * offsets
+        powers = [sw.ones_like(offsets), offsets, squares, squares * offsets, squares * squares]
+        terms = sides, moments, sw.concatenate(powers, axis=1)
+        updates = [it.scatter_add(bins, term) for it, term in zip(self._variables, terms, strict=True)]
         return sw.group(*map(self._as_own, updates))
 
     def result(self) -> sw.Tensor:
         """The AUC of what earlier steps counted."""
         negatives, positives = self.counts.astype("float64").T
-        within = (negatives * positives * _lead(self._moments)).sum() / (negatives.sum() * positives.sum())
+        leads = _lead(self._moments) * _evenness(self._powers)
+        within = (negatives * positives * leads).sum() / (negatives.sum() * positives.sum())
         return sw.where(sw.abs(within) <= _MOST_ESTIMATED, _area(self.counts) + within, float("nan"))
 
     def reset(self) -> sw.Update:
         """Forgets what was counted."""
-        updates = {it.name: self._as_own(it.assign(0)) for it in (self.counts, self._moments)}
+        updates = {it.name: self._as_own(it.assign(0)) for it in self._variables}
         if conditions.current.get() is None:
             for name, update in updates.items():
                 self.counts.graph._resets.update(dict.fromkeys(update._members, name))
@@ -102,6 +110,21 @@ def _lead(moments: sw.Tensor) -> sw.Tensor:
     variance = squares / count - sw.square((negative_sum + positive_sum) / count)
     gap = positive_sum / positives - negative_sum / negatives
     return sw.where((negatives * positives > 0) & (variance > 0), gap / sw.sqrt(12 * variance), 0)
+
+
+def _evenness(powers: sw.Tensor) -> sw.Tensor:
+    """For each bin, the part of its lead that is real: all, unless nearly all its scores are equal.
+
+    If a share p of them differ from the rest, the kurtosis is about 1 / p, and this makes the lead exact.
+    """
+    count, *sums = powers.T
+    mean, second, third, fourth = (it / count for it in sums)
+    square = mean * mean
+    variance = second - square
+    tails = fourth - 4 * mean * third + 6 * square * second - 3 * square * square
+    # Places are whole numbers, so the variance is a floor where rounding has swallowed the fourth moment.
+    kurtosis = sw.maximum(tails, variance) / (variance * variance)
+    return sw.where(kurtosis > 3, sw.sqrt(3 / kurtosis), 1)
 
 
 def _sides(positive: sw.Tensor) -> sw.Tensor:

@@ -23,7 +23,7 @@ _KEYS = 1 << 24
 def as_assignment(
     variable: Variable, kind: str, operands: tuple[Tensor, ...]
 ) -> tuple[str, tuple[Tensor, ...], Update]:
-    """The kind and operands of the assignment that an update comes to, and the update of its counter."""
+    """The kind and operands of the assignment that an update comes to, and what must run with it."""
     *ids, value = operands
     with setting(replicas.current, None):
         if kind == "ScatterAdd":
@@ -38,7 +38,12 @@ def as_assignment(
         keys = sw.hash(sw.hash(counter + (zlib.crc32(variable.name.encode()) << 31)) + rows) & (_KEYS - 1)
         keys = sw.expand_dims(keys.astype(dtypes.float32), range(keys.ndim, value.ndim))
         rounded = pure("binary", value, keys, op=f"dither_to_{variable.dtype}").astype(variable.dtype)
-        return "ScatterAssign" if ids else "Assign", (*ids, rounded), counter.add(1)
+        effects: list[Update | Tensor] = [counter.add(1)]
+        if variable.dtype == "float16":
+            message = f"an update of {variable.name!r} is beyond the range of float16, which ends at 65,504"
+            stored = sw.where(sw.isfinite(value), rounded.astype(value.dtype), 0)
+            effects.append(sw.check_finite(stored, message))
+        return "ScatterAssign" if ids else "Assign", (*ids, rounded), sw.group(effects)
 
 
 def _counter_of(variable: Variable) -> Variable:

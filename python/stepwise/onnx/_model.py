@@ -236,4 +236,7 @@ def _conformed(value: onnx.ValueInfoProto, given: Any) -> sw.Tensor:
             if x.shape[axis] is not None:
                 raise graph_error("ONNX model", f"it was given {x!r}, but {message}")
             x = sw.check(sw.size(x, axis) == length, message, x)
+    if dtype is not None and np.dtype(dtype).kind == "i" and not np.can_cast(x.dtype, dtype):
+        message = f"the input {value.name!r} is {dtype}, and was given a value beyond that range"
+        x = sw.check(x.astype(dtype) == x, message, x)
     return x if dtype is None else x.astype(dtype)

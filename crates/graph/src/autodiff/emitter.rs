@@ -3,7 +3,7 @@ use std::collections::HashSet;
 use stepwise_tensor::Tensor;
 
 use super::Result;
-use crate::ops::{BinaryOp, Builder, Select};
+use crate::ops::{BinaryOp, Builder, Identity, Select};
 use crate::{Context, Dim, Graph, Op, Pure, TensorType, Value};
 
 /// Adds nodes to a graph, all in one context.
@@ -38,11 +38,24 @@ impl Emitter<'_> {
 
 impl Builder for Emitter<'_> {
     fn emit(&mut self, op: Pure, inputs: &[Value]) -> Result<Value> {
-        // Of the fused gradients, only these come from ordinary operations. The rest come from ones that were left fused.
-        if matches!(op, Pure::SoftmaxGradient(_) | Pure::SumOverStack(_)) {
-            return self.graph.add_fused(op, inputs, self.context.clone());
+        match op.is_fused() {
+            true => Ok(self.emit_fused(op, inputs, 1)?[0]),
+            false => self.pure(op, inputs),
         }
-        self.pure(op, inputs)
+    }
+
+    /// Over a whole sharded variable it adds the definition too, which the planner can divide among the shards, and gives that.
+    /// Rule: either is differentiated as the fused operation, so the number of shards changes no bit of a gradient.
+    fn emit_fused(&mut self, op: Pure, inputs: &[Value], count: usize) -> Result<Vec<Value>> {
+        let Value { node, .. } = self.pure(op.clone(), inputs)?;
+        if !self.graph.may_span_shards(inputs) {
+            return Ok((0..count as u16).map(|output| Value { node, output }).collect());
+        }
+        let defined = op.define(self, inputs)?;
+        let outputs: Vec<_> =
+            defined.into_iter().map(|it| self.pure(Identity {}, &[it])).collect::<Result<_>>()?;
+        self.graph.expansions.insert(outputs[outputs.len() - 1].node, (node, outputs.clone()));
+        Ok(outputs)
     }
 
     fn type_of(&self, value: Value) -> &TensorType {
@@ -51,14 +64,9 @@ impl Builder for Emitter<'_> {
 }
 
 impl Graph {
-    /// Adds a fused operation of one output. Over a whole sharded variable it adds the definition instead, which the planner can divide
-    /// among the shards.
+    /// Adds a fused operation of one output, in a form that the planner can divide if it is over a whole sharded variable.
     pub fn add_fused(&mut self, op: Pure, inputs: &[Value], context: Context) -> Result<Value> {
-        let fused = self.add(Op::Pure(op.clone()), inputs, context.clone())?;
-        if !self.may_span_shards(inputs) {
-            return Ok(fused.into());
-        }
-        Ok(op.define(&mut Emitter { graph: self, context }, inputs)?[0])
+        Builder::emit(&mut Emitter { graph: self, context }, op, inputs)
     }
 
     /// Whether one of the values comes from the read of a sharded variable, by way of values that all have an axis for its rows.

@@ -130,6 +130,9 @@ impl Backpropagation<'_> {
 
     /// Passes a node's gradient on to its inputs. All of its consumers have been visited.
     fn visit(&mut self, id: NodeId) -> Result<()> {
+        if let Some((fused, outputs)) = self.emitter.graph.expansions.get(&id).cloned() {
+            return self.visit_compound(fused, &outputs);
+        }
         if !self.reached[id.index()] {
             return Ok(());
         }
@@ -137,7 +140,8 @@ impl Backpropagation<'_> {
         if let Op::Pure(pure) = &node.op
             && (pure.bodies().next().is_some() || pure.is_fused())
         {
-            return self.visit_compound(id, &node, pure);
+            let outputs = (0..node.outputs.len() as u16).map(|output| Value { node: id, output });
+            return self.visit_compound(id, &Vec::from_iter(outputs));
         }
         // No other operation has more than one float output.
         let output = Value { node: id, output: matches!(node.op, Op::SumRows { .. }).into() };
@@ -175,10 +179,12 @@ impl Backpropagation<'_> {
     }
 
     /// A branch, a loop or a fused operation passes the gradients of all its outputs back at once.
-    fn visit_compound(&mut self, id: NodeId, node: &Node, op: &Pure) -> Result<()> {
+    fn visit_compound(&mut self, id: NodeId, outputs: &[Value]) -> Result<()> {
+        let node = &self.emitter.graph.node(id).clone();
+        let Op::Pure(op) = &node.op else { unreachable!("those are all pure") };
         let mut grads = Vec::new();
-        for output in 0..node.outputs.len() {
-            let grad = self.complete(Value { node: id, output: output as u16 }, node)?;
+        for (output, &value) in outputs.iter().enumerate() {
+            let grad = self.complete(value, node)?;
             grads.extend(grad.map(|grad| (output, grad)));
         }
         let wanted: Vec<_> = (0..node.inputs.len()).filter(|&at| self.is_wanted(node.inputs[at])).collect();

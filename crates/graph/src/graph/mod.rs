@@ -40,6 +40,9 @@ pub struct Graph {
     /// The nodes that differentiation added. They rely on lengths of one name being equal.
     #[serde(skip)]
     pub(crate) derived: Vec<std::ops::Range<usize>>,
+    /// For the last node of each fused operation that was added as its definition: the fused node, and the values that stand for its outputs.
+    #[serde(skip)]
+    pub(crate) expansions: HashMap<NodeId, (NodeId, Vec<Value>)>,
 }
 
 impl PartialEq for Graph {

@@ -14,6 +14,11 @@ use crate::{Dim, GraphError, TensorType, Value};
 pub trait Builder {
     /// Adds an operation and gives its first output.
     fn emit(&mut self, op: Pure, inputs: &[Value]) -> Result<Value, GraphError>;
+    /// Adds a fused operation and gives its `count` outputs.
+    fn emit_fused(&mut self, op: Pure, inputs: &[Value], count: usize) -> Result<Vec<Value>, GraphError> {
+        let Value { node, .. } = self.emit(op, inputs)?;
+        Ok((0..count as u16).map(|output| Value { node, output }).collect())
+    }
     /// The type of a value.
     fn type_of(&self, value: Value) -> &TensorType;
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use cases::{Case, Sampler, Values};
 use eager::Eager;
 use proptest::test_runner::{RngAlgorithm, TestRng};
-use stepwise_graph::ops::{Attention, BinaryOp, Builder, Call, Known, Prepared, UnaryOp};
+use stepwise_graph::ops::{BinaryOp, Builder, Call, Known, Prepared, UnaryOp};
 use stepwise_graph::{Pure, TensorType};
 use stepwise_tensor::kernels::{self, Isa};
 use stepwise_tensor::{DType, Form, Tensor, TensorError};
@@ -194,32 +194,17 @@ fn a_fused_operation_gives_the_bits_of_its_definition() {
         let inputs: Vec<_> = case.inputs.iter().map(|input| graph.input(input, sampler)).collect();
         let defined = case.op.define(&mut graph, &inputs).unwrap();
         assert_eq!(defined.len(), outputs.len());
-        // What is broadcast has its gradient summed last, where the definition sums it as early as it can.
-        let stack = |x: &Tensor, op: &Attention| {
-            let mut shape = x.shape()[..x.shape().len() - 1].to_vec();
-            shape.remove(shape.len() - 1 - usize::from(op.is_interleaved));
-            shape
-        };
         let grad = case.inputs.last().unwrap();
-        let is_broadcast = match &case.op {
-            Pure::AttentionGradient(op) => {
-                case.inputs[..3].iter().any(|x| stack(x, &op.0) != stack(grad, &op.0))
-            }
-            Pure::LayerNormGradient(_) => {
-                case.inputs[2..4].iter().any(|x| x.shape().last() != grad.shape().last())
-            }
-            _ => false,
-        };
         let unsigned = |x: &Tensor| {
             kernels::binary(BinaryOp::Add, &mut x.clone(), &mut Tensor::zeros(x.dtype(), &[]).unwrap())
         };
         for (output, &defined) in outputs.iter().zip(&defined) {
             assert_eq!(output.shape(), graph.tensor(defined).shape());
-            if !is_broadcast && !grad.is_empty() {
+            if !grad.is_empty() {
                 assert_eq!(unsigned(output), unsigned(graph.tensor(defined)));
             }
         }
-        !is_broadcast
+        true
     };
     for lengths in [SMALL, AWKWARD, &[1, 2, 3, 70]] {
         assert_eq!(try_calls(20_000, Values::Hostile, lengths, check).len(), 8);

@@ -4,13 +4,13 @@ use serde::{Deserialize, Serialize};
 use stepwise_tensor::{DType, Result, Tensor, ensure, kernels};
 
 use super::{Defined, Fused, check_floats, define_backward, infer_backward};
-use crate::ops::backward::Backward;
+use crate::ops::backward::{Backward, Emitted};
 use crate::ops::effort::broadcast_elements;
 use crate::ops::matmul::MULTIPLY_ADD_NS;
 use crate::ops::operation::{Inputs, Operation, Sizes, leading, one, typed};
-use crate::ops::rules::{broadcast, check_stretches, show, unify};
-use crate::ops::{Matmul, Outputs, Softmax, Transpose};
-use crate::{Pure, TensorType};
+use crate::ops::rules::{all_same, broadcast, check_stretches, show, unify};
+use crate::ops::{BroadcastTo, Matmul, Outputs, Softmax, Transpose};
+use crate::{Pure, TensorType, Value};
 
 /// `(value, key, query, factor, mask?)`: `softmax(query × factor @ keyᵀ) @ value`, for stacks that broadcast.
 ///
@@ -116,6 +116,20 @@ impl Fused for Attention {
 
     fn backward(&self) -> Option<(Pure, usize)> {
         Some((AttentionGradient(self.clone()).into(), 3))
+    }
+
+    fn stretched(&self, back: &Backward<'_>, input: usize, grad: Value) -> Emitted {
+        let (x, stack) = (back.inputs[input], |x| self.split(&back.dims(x)).expect("it has been checked").0);
+        if input > 2 || all_same(&stack(x), &stack(grad)) {
+            return Ok(x);
+        }
+        let (own_rank, rank, mut inputs) = (back.dims(x).len(), back.dims(grad).len(), vec![x]);
+        let length = |from_end| match [1, 2 + usize::from(self.is_interleaved)].contains(&from_end) {
+            true => back.length(x, own_rank - from_end, &mut inputs),
+            false => back.length(grad, rank - from_end, &mut inputs),
+        };
+        let shape = (1..=rank).rev().map(length).collect::<std::result::Result<_, _>>()?;
+        back.emit(BroadcastTo { shape }, &inputs)
     }
 }
 

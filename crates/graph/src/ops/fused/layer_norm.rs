@@ -5,11 +5,11 @@ use stepwise_tensor::kernels::{self, NormRules};
 use stepwise_tensor::{Result, Tensor, ensure};
 
 use super::{Defined, Fused, check_floats, define_backward, infer_backward};
-use crate::ops::backward::Backward;
+use crate::ops::backward::{Backward, Emitted};
 use crate::ops::operation::{Inputs, Operation, Sizes, exactly, one};
-use crate::ops::rules::{check_stretches, splice, unify_all};
-use crate::ops::{BinaryOp, Outputs, Reduce, ReduceOp, UnaryOp};
-use crate::{Dim, Pure, TensorType};
+use crate::ops::rules::{all_same, check_stretches, splice, unify_all};
+use crate::ops::{BinaryOp, BroadcastTo, Outputs, Reduce, ReduceOp, UnaryOp};
+use crate::{Dim, Pure, TensorType, Value};
 
 /// `(x, mean, scale, bias, epsilon)`: takes its mean from each line along the last axis, gives it a variance of 1, and scales and shifts
 /// it. The scale and the bias are vectors or scalars.
@@ -64,6 +64,16 @@ impl Fused for LayerNorm {
 
     fn backward(&self) -> Option<(Pure, usize)> {
         Some((LayerNormGradient(self.clone()).into(), 4))
+    }
+
+    fn stretched(&self, back: &Backward<'_>, input: usize, grad: Value) -> Emitted {
+        let (x, dims) = (back.inputs[input], back.dims(grad));
+        if !matches!(input, 2 | 3) || all_same(&back.dims(x), &dims[dims.len() - 1..]) {
+            return Ok(x);
+        }
+        let mut inputs = vec![x];
+        let shape = vec![back.length(grad, dims.len() - 1, &mut inputs)?];
+        back.emit(BroadcastTo { shape }, &inputs)
     }
 }
 

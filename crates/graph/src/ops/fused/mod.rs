@@ -33,6 +33,11 @@ trait Fused {
     fn backward(&self) -> Option<(Pure, usize)> {
         None
     }
+
+    /// An input, broadcast as far as that operation's kernel works its gradient out before it sums it. `grad` is the output's gradient.
+    fn stretched(&self, back: &Backward<'_>, input: usize, _grad: Value) -> Emitted {
+        Ok(back.inputs[input])
+    }
 }
 
 impl Pure {
@@ -71,8 +76,8 @@ impl Pure {
         let op = self.fused().expect("it is fused");
         match (op.backward(), grads) {
             (Some((backward, count)), &[(0, grad)]) if wanted.iter().all(|&input| input < count) => {
-                let Value { node, .. } = builder.emit(backward, &[inputs, &[grad]].concat())?;
-                Ok(wanted.iter().map(|&input| Some(Value { node, output: input as u16 })).collect())
+                let found = builder.emit_fused(backward, &[inputs, &[grad]].concat(), count)?;
+                Ok(wanted.iter().map(|&input| Some(found[input])).collect())
             }
             _ => tape::differentiate(op, builder, inputs, grads, wanted),
         }
@@ -87,12 +92,16 @@ fn define(op: &dyn Fused, builder: &mut dyn Builder, inputs: &[Value]) -> Define
 fn define_backward(forward: &dyn Fused, back: &Backward<'_>) -> Defined {
     let (&grad, inputs) = back.inputs.split_last().expect("it has been checked");
     let wanted = Vec::from_iter(0..forward.backward().expect("it names one").1);
-    let found =
-        back.with_builder(|builder| tape::differentiate(forward, builder, inputs, &[(0, grad)], &wanted))?;
-    let or_zeros = |(found, &input): (Option<Value>, &Value)| -> Emitted {
-        found.map_or_else(|| back.zeros_like(input), Ok)
+    let stretched: Defined = (0..inputs.len()).map(|at| forward.stretched(back, at, grad)).collect();
+    let stretched = stretched?;
+    let found = back
+        .with_builder(|builder| tape::differentiate(forward, builder, &stretched, &[(0, grad)], &wanted))?;
+    let summed = |(at, found): (usize, Option<Value>)| match found {
+        Some(found) if stretched[at] == inputs[at] => Ok(found),
+        Some(found) => back.sum_like(found, &back.dims(stretched[at]), inputs[at]),
+        None => back.zeros_like(inputs[at]),
     };
-    found.into_iter().zip(inputs).map(or_zeros).collect()
+    found.into_iter().enumerate().map(summed).collect()
 }
 
 /// The shape rule of the operation that `forward` names for its gradients.

@@ -1,0 +1,13 @@
+# A float16 update commits infinity
+
+**Found by** the independent test pass on leads, at `dd8ab6c7`.
+
+**How it showed.** One outlier put infinities in a float16 table, and the export kept them.
+
+**Cause.** The optimizer's checks were in float32, before the rounding.
+
+**Fix.** `as_assignment`, through which every rounded update goes, fails the step if a finite value rounds to infinity.
+
+**Cost.** One more pass over the updated rows of a float16 variable. Such steps are other work than before.
+
+**Test.** In `tests/graph/test_exact_arithmetic.py`, `test_an_update_beyond_the_range_of_float16_fails_its_step`.

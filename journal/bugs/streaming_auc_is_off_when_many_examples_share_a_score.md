@@ -1,0 +1,13 @@
+# `StreamingAUC` is off when many examples share a score
+
+**Found by** the independent test pass on connectors, at `dd8ab6c7`.
+
+**How it showed.** With half of the examples tied, one result of twelve was off by 0.0012, and two were NaN.
+
+**Cause.** The order within a bin was estimated as if the scores filled it evenly.
+
+**Fix.** The estimate is scaled down by the bin's kurtosis, which makes it exact in the limit of a few scores beside many ties. The largest error of the twelve is now 0.00007.
+
+**Cost.** A third variable, `NAME/powers`, of 10 MiB by default. Steps that update the metric are other work than before.
+
+**Test.** In `tests/graph/test_exact_arithmetic.py`, `test_a_streaming_auc_is_close_when_many_examples_share_a_score`.
