@@ -24,6 +24,8 @@ class History:
         self.random, self.folder, self.names = random.Random(seed), folder, map(str, itertools.count())
         self.open = lambda **how: stack.enter_context(opener(f"history-{seed}-{next(self.names)}", **how))
         self.session, self.init, self.saves, self.rows = self.open(), None, [], 0
+        self.unfinished = set()
+        self.add_file()
         self.add_file()
 
     def files(self):
@@ -68,8 +70,9 @@ class History:
         self.save()
 
     def merge_files(self):
+        self.add_file()
         self.train()
-        parts, merged = self.random.sample(self.files(), min(2, len(self.files()))), self.new_path()
+        parts, merged = self.random.sample(self.files(), 2), self.new_path()
         pq.write_table(pq.read_table(parts).sort_by([("id", "descending")]), merged)
         for part in parts if self.random.random() < 0.5 else ():
             part.unlink()
@@ -121,7 +124,6 @@ class History:
     def run(self):
         events = [self.move_file, self.merge_files, self.copy_file, self.bad_file]
         events += [self.restore, self.fork, self.warm_start, self.warm_start] * 2
-        self.unfinished = set()
         self.train()
         self.save()
         for _ in range(NIGHTS):
