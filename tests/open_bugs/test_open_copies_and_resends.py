@@ -103,7 +103,6 @@ def test_a_step_runs_again_once_the_limit_that_refused_it_is_lifted(cluster, lin
         expect_fixed(error is None, repr(error))
 
 
-@known_issue("dataset_has_one_copy_beside_weights_with_two")
 def test_a_job_whose_weights_all_have_two_copies_outlasts_its_datasets_machine(cluster, tmp_path):
     pq.write_table(pa.table({"x": np.ones(100, "float32")}), tmp_path / "files" / "day.parquet")
     g = sw.Graph()

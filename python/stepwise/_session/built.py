@@ -132,6 +132,7 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     for tensor in fed:
         nodes.refuse_if_outlined(tensor, roots + computed, "feed")
     if nodes.graph is not None:
+        _match_copies(nodes.graph)
         rounding.refuse_additions_that_undo(nodes, fed_values, roots + computed)
         roots += nodes.graph._state_writers.checks(fed_values, roots + computed)
     plotted = _plotted(nodes, fetches, bool(effects))
@@ -155,6 +156,15 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     )
     resets = _resets(nodes, fed_values, roots + computed)
     return BuiltStep(native, nodes.graph, feeds, tuple(fetches), resets, trainings)
+
+
+def _match_copies(graph: Graph) -> None:
+    """The loss of a dataset's position or a metric would roll back weights that all have two copies."""
+    if min((it.copies for it in [*graph.variables.values()] if it.trainable), default=1) > graph.copies:
+        for name in graph._side_effects | graph._tallies:
+            if (variable := graph.variables.get(name)) is not None:
+                variable.copies = 2
+                graph._nodes.native.raise_copies(variable._index, 2)
 
 
 def _lacking_indexes(nodes: Nodes, step: _core.Step) -> list[int]:
