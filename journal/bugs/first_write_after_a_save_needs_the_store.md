@@ -1,6 +1,6 @@
 # The first write after a save needs the store
 
-**Still open.** (other) While the store is away, the first write after a save raises `OutcomeUnknown` if another session's `sw.fit` is unfinished, or if only evaluations have followed that save. Make it again once the store is back.
+**Still open.** (other) While the store is away, a write raises `OutcomeUnknown` if it is the first since a save to be made beside an unfinished `sw.fit` of another session, or if only evaluations have followed that save. Make it again once the store is back.
 
 **Found by** a review of the exceptions that `docs/promises.md` lists, at `dd8ab6c7`.
 
