@@ -13,6 +13,9 @@ pub struct Agents {
     holder: Option<Incarnation>,
     /// Those that the holder replaced, or that ran beside it, oldest first.
     namesakes: Vec<Incarnation>,
+    /// The host in the holder's address. It is recorded from version 12 of the log on.
+    #[serde(default)]
+    pub host: Option<String>,
 }
 
 impl Agents {
@@ -37,6 +40,6 @@ impl Agents {
     /// The same agents, and one more that is kept out.
     pub fn with_namesake(&self, agent: Incarnation) -> Self {
         let kept = &self.namesakes[self.namesakes.len().saturating_sub(MOST_NAMESAKES - 1)..];
-        Self { holder: self.holder, namesakes: [kept, &[agent]].concat() }
+        Self { namesakes: [kept, &[agent]].concat(), ..self.clone() }
     }
 }

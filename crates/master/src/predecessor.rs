@@ -14,7 +14,7 @@ use stepwise_protocol::StoreId;
 /// How soon a new master with no peers asks again, if the store has failed to say whether another cluster is using it.
 const STORE_RETRY: Duration = Duration::from_secs(2);
 
-/// The address of the last leader to claim the store, if that is not `own`.
+/// A master of the last cluster to claim the store, unless `own` was the only one.
 ///
 /// Rule: silence is no sign that a cluster has stopped, whether it is the leader's or the store's. Only an operator can say so.
 pub(crate) async fn find(store: &Store, own: &str) -> Option<String> {
@@ -33,7 +33,7 @@ pub(crate) async fn find(store: &Store, own: &str) -> Option<String> {
         "the cluster at {leader} was the last to use this store, so this master waits to be added to it. If that cluster is gone \
          for good, or to take the store over from it, start this one with --peers {own}"
     );
-    Some(leader)
+    leader.split(',').find(|master| *master != own).map(Into::into)
 }
 
 async fn last_leader(store: &Store) -> Result<Option<String>, StoreError> {

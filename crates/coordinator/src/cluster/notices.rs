@@ -7,6 +7,10 @@ use stepwise_protocol::control::Backlog;
 
 /// Steps are held back once a machine needs more than this share of the rest of its notice to send its shards away.
 const TIGHT_SHARE: f64 = 0.7;
+/// They are also held back if their writes have undone this share of what it has sent, since the pause will then never be shorter.
+const UNDONE_SHARE: f64 = 0.7;
+/// That is judged once it has been sending for this long.
+const JUDGED_AFTER: Duration = Duration::from_secs(2);
 /// Its shards are sent to other machines once it has seemed for this long that they will not arrive in time.
 const LATE_FOR: Duration = Duration::from_secs(2);
 /// A task that has reported no backlog for this long is taken to have none.
@@ -16,6 +20,8 @@ const BACKLOG_KEPT: Duration = Duration::from_secs(2);
 pub(crate) struct Notice {
     /// Each task's last report, and when it came.
     backlogs: BTreeMap<u16, (Duration, Backlog)>,
+    /// When the last task to begin sending did so, and what all had yet to send then.
+    began: (Duration, f64),
     is_tight: bool,
     /// The first and the last of the reports by which the shards will be late, unless one since has said otherwise.
     late: Option<(Duration, Duration)>,
@@ -28,8 +34,13 @@ impl Notice {
         let is_first = self.backlogs.insert(task, (now, backlog)).is_none();
         let fresh = || self.backlogs.values().filter(|(at, _)| now - *at < BACKLOG_KEPT).map(|(_, it)| it);
         let unsent: f64 = fresh().map(|it| it.unsent_bytes as f64).sum();
-        let sendable =
-            fresh().map(|it| it.bytes_a_second as f64).sum::<f64>() * backlog.time_left.as_secs_f64();
+        let rate: f64 = fresh().map(|it| it.bytes_a_second as f64).sum();
+        if is_first {
+            self.began = (now, unsent);
+        }
+        let (sendable, passed) = (rate * backlog.time_left.as_secs_f64(), now - self.began.0);
+        let (sent, gained) = (rate * passed.as_secs_f64(), self.began.1 - unsent);
+        self.is_tight |= passed >= JUDGED_AFTER && sent - gained > UNDONE_SHARE * sent;
         self.is_tight |= !is_first && unsent > TIGHT_SHARE * sendable;
         self.late = (unsent > sendable).then(|| (self.late.map_or(now, |(first, _)| first), now));
     }

@@ -89,7 +89,12 @@ impl Coordinator {
                 self.cx.store_error.is_some()
                     || !self.workspaces[id].shards().out_of_reach(&self.cx).is_empty()
             };
-            let held_up = waiting.get(&Some(*id)).copied().filter(|_| is_held_up()).unwrap_or(0);
+            let held_up = waiting
+                .get(&Some(*id))
+                .copied()
+                .or(self.cx.gate.awaits_witnesses_since(*id).map(|_| 1))
+                .filter(|_| is_held_up())
+                .unwrap_or(0);
             WorkspaceStatus {
                 name: metadata.name.clone(),
                 owner: metadata.owner.clone().unwrap_or_default(),

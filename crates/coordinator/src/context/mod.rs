@@ -9,7 +9,7 @@ mod costs;
 mod departures;
 mod holdings;
 pub mod hosts;
-mod namesakes;
+pub mod namesakes;
 mod reach;
 mod zones;
 

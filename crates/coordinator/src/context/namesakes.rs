@@ -35,16 +35,24 @@ impl Context {
             return !self.is_holder_given_up(id);
         }
         let is_taken = machine.connection.is_some() && machine.incarnation != agent;
-        let may_run_beside = machine.has_fallen_silent
-            && host_of(&machine.address) != host_of(&join.address)
-            && machine.incarnation != agent;
-        if may_run_beside && self.has_live_copy(id) {
+        if self.may_run_beside(id, join) && self.has_live_copy(id) {
             return !self.is_holder_given_up(id);
         }
         if is_taken {
             self.note_turned_away(id, agent);
         }
         is_taken || self.awaits_another(id, agent)
+    }
+
+    /// Whether a join is from another host than the holder's, and the holder is only out of reach as far as this leader knows.
+    fn may_run_beside(&self, id: MachineId, join: &Join) -> bool {
+        let (machine, agents) =
+            (&self.members.machines[id.index()], &self.ledger.machines[id.index()].agents);
+        let host = match machine.heard {
+            Some(_) => machine.has_fallen_silent.then(|| host_of(&machine.address)),
+            None => agents.host.as_deref().filter(|_| self.members.follows_election),
+        };
+        !agents.is_holder(join.incarnation) && host.is_some_and(|host| host != host_of(&join.address))
     }
 
     /// Whether a join may be that of an agent which died before the holder was started.
@@ -108,6 +116,6 @@ impl Context {
     }
 }
 
-fn host_of(address: &str) -> &str {
+pub fn host_of(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }

@@ -68,6 +68,7 @@ impl ClusterDurability {
         self.strays.forget_stale(cx.now);
         self.strays.advance(cx);
         self.memos.spread(cx);
+        super::fence::masters::renew_if_outdated(cx);
     }
 
     pub fn store_identity(&self) -> Option<StoreIdentity> {

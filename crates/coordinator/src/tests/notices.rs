@@ -57,10 +57,18 @@ fn set_out(world: &mut World) -> usize {
 
 /// For so long, the first machine says that it needs this share of the rest of its notice.
 fn need(world: &mut World, share: f64, time: Duration) {
+    send(world, |time_left| share * time_left, time);
+}
+
+/// The same, where `needed` gives the seconds that it needs from those that are left.
+fn send(world: &mut World, needed: impl Fn(f64) -> f64, time: Duration) {
     for _ in 0..time.div_duration_f64(Backlog::EVERY) as u32 {
-        let backlog =
-            Backlog { unsent_bytes: (share * 2e7) as u64, bytes_a_second: 1_000_000, time_left: seconds(20) };
-        world.report(PARAMETER, Report::Backlog(0, backlog));
+        let time_left = seconds(60) - world.now;
+        let unsent_bytes = (needed(time_left.as_secs_f64()) * 1e6) as u64;
+        world.report(
+            PARAMETER,
+            Report::Backlog(0, Backlog { unsent_bytes, bytes_a_second: 1_000_000, time_left }),
+        );
         world.pass(Backlog::EVERY);
     }
 }
@@ -101,6 +109,16 @@ fn steps_go_on_during_a_notice_unless_the_shards_need_most_of_it() {
     world.release_passes(chosen);
     world.wait(&client, call).unwrap();
     expect_released(&mut world);
+}
+
+#[test]
+fn steps_wait_from_the_start_if_they_undo_all_that_is_sent() {
+    let (mut world, mut client) = trained(3, 1);
+    set_out(&mut world);
+    send(&mut world, |_| 6.0, seconds(3));
+    let call = world.submit(&mut client, "b");
+    world.pass(seconds(2));
+    assert!(world.reply(&client, call).is_none());
 }
 
 #[test]
@@ -187,10 +205,13 @@ fn a_drained_machine_stays_so_though_it_returns_with_other_memory() {
 #[test]
 fn an_agent_on_another_host_waits_out_the_grace_of_a_silent_machine_that_has_an_only_copy() {
     let elsewhere = |join: &mut Join| join.address = "elsewhere:1".into();
-    for copies in [1, 2] {
+    for (copies, has_election) in [(1, false), (2, false)] {
         let (mut world, _) = trained(2, copies);
         world.agents[PARAMETER].is_silent = true;
         world.pass(seconds(8));
+        if has_election {
+            world.elect();
+        }
         assert_eq!(admits(&mut world, elsewhere), copies == 2);
         world.pass(world.settings.shard_grace);
         assert!(admits(&mut world, elsewhere));

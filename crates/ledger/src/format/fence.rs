@@ -11,6 +11,7 @@ use crate::manifest::{Serial, Token};
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredFence {
+    /// Its address, which the other masters' may follow, with commas between.
     leader: String,
     term: u64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -349,6 +349,37 @@ mod tests {
     }
 
     #[test]
+    fn a_machine_with_notice_gives_way_to_no_step_and_says_what_it_has_yet_to_send() {
+        let shard = (WorkspaceId(0), ShardId { variable: VariableId(0), index: 0 });
+        let value = Tensor::zeros(stepwise_tensor::DType::I64, &[1 << 20]).unwrap();
+        let (mut streams, mut shards) = (Streams::default(), Shards::new());
+        shards.insert(shard, Shard::new(0, value, Version::default()));
+        let mut ask = |streams: &mut Streams, second| {
+            let (opens, now) = (second == 0, Duration::from_secs(second));
+            let ask = StreamMessage::Ask { stream: StreamId(1), shard, begins_pass: true, opens, base: None };
+            let pieces =
+                streams.hear(TaskId { machine: MachineId(0), index: 0 }, ask, &mut shards, (now, 1 << 16));
+            let arrived = StreamMessage::Ask {
+                stream: StreamId(1),
+                shard,
+                begins_pass: false,
+                opens: false,
+                base: None,
+            };
+            streams.hear(TaskId { machine: MachineId(0), index: 0 }, arrived, &mut shards, (now, 1 << 16));
+            (matches!(pieces[0], TaskOutput::Bulk(_)), streams.report_backlog(&shards, now))
+        };
+        assert_eq!(ask(&mut streams, 0), (true, None));
+        streams.must_end_by(Duration::from_secs(10));
+        assert_eq!(ask(&mut streams, 1), (false, None));
+        let (false, Some(TaskOutput::Agent(FromTask::Backlog(backlog)))) = ask(&mut streams, 2) else {
+            panic!()
+        };
+        assert!((1..8 << 20).contains(&backlog.unsent_bytes) && backlog.bytes_a_second > 0);
+        assert_eq!(backlog.time_left, Duration::from_secs(8));
+    }
+
+    #[test]
     fn a_copy_is_made_only_if_every_piece_arrives() {
         let narrow = Tensor::from_slice(&[100_003], &Vec::from_iter(0..100_003_i32)).unwrap();
         assert_eq!(copy(&narrow, None), Some(narrow.clone()));

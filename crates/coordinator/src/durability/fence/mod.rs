@@ -14,11 +14,11 @@
 
 pub mod head;
 pub(super) mod identity;
+pub(super) mod masters;
 pub(super) mod regression;
 pub mod state;
 
 use stepwise_ledger::change::Change;
-use stepwise_ledger::format::encode_fence;
 use stepwise_ledger::lives::Regression;
 use stepwise_ledger::manifest::{ManifestName, Token, fence_path, manifests_of};
 use stepwise_protocol::WorkspaceId;
@@ -110,9 +110,7 @@ impl FencedWrite {
             // left to the next coordinator, which starts by reading the fences.
             Ok(StoreOutput::Got(fence)) if self.unsent.is_some() => {
                 self.call = None;
-                if *fence
-                    != Some(encode_fence(&cx.leadership.address, cx.leadership.term, &cx.ledger.lineage))
-                {
+                if *fence != Some(masters::own_fence(cx, &cx.ledger.lineage)) {
                     Probe::FenceWasMissing.hit();
                     tracing::warn!("the checkpoint store has lost this leader's fence");
                     resign(cx);

@@ -6,6 +6,8 @@ use stepwise_ledger::manifest::Token;
 #[derive(Debug, Default)]
 pub struct Fence {
     pub(super) state: State,
+    /// The masters that its fence names, itself first.
+    pub(super) masters: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
-use stepwise_ledger::format::{decode_fence, encode_fence};
+use stepwise_ledger::format::decode_fence;
 use stepwise_ledger::lineage::{Holder, Lineage};
 use stepwise_ledger::lives::{LifeEdit, Regression};
 use stepwise_ledger::manifest::{FENCES, MANIFESTS, ManifestName, Marks, Token, fence_path, fence_token};
@@ -12,6 +12,7 @@ use stepwise_protocol::coverage::Probe;
 
 use crate::context::Context;
 use crate::durability::fence::head::Head;
+use crate::durability::fence::masters::{name_masters, own_fence};
 use crate::durability::fence::regression::note_regression;
 use crate::durability::fence::yield_store;
 use crate::durability::findings::distrust_log;
@@ -105,8 +106,8 @@ impl Claim {
                 return self.advance(cx, memos);
             }
             Stage::CreateFence(token, lineage) => {
-                let fence = encode_fence(&cx.leadership.address, cx.leadership.term, lineage);
-                StoreCall::Create(fence_path(*token), fence)
+                name_masters(cx);
+                StoreCall::Create(fence_path(*token), own_fence(cx, lineage))
             }
             Stage::Held(lineage) => return Some(Outcome::Held(lineage.clone())),
         };
@@ -194,7 +195,7 @@ fn is_another_clusters(cx: &Context, head: &Head) -> bool {
     let (stored, ours) = (&head.lineage, &cx.ledger.lineage);
     let is_news = ours.last > Token(0) && (stored.last > ours.last || !head.agrees_with(ours));
     let is_strangers = stored.last_holder().is_some_and(|holder| Some(holder.log) != cx.ledger.log)
-        && !cx.leadership.masters.contains(&head.leader);
+        && !cx.leadership.masters.iter().any(|master| head.leader.split(',').next() == Some(master));
     cx.ledger.claimed.is_some_and(|claimed| stored.last > claimed) || (is_news && is_strangers)
 }
 

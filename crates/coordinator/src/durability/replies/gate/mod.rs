@@ -145,7 +145,7 @@ impl Gate {
     }
 
     /// Since when a reply has waited for this workspace's witnesses.
-    pub(in crate::durability) fn awaits_witnesses_since(&self, id: WorkspaceId) -> Option<Duration> {
+    pub fn awaits_witnesses_since(&self, id: WorkspaceId) -> Option<Duration> {
         self.for_witnesses.get(&id)?.front().map(|first| first.since)
     }
 
