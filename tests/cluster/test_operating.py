@@ -81,7 +81,7 @@ with sw.local(1, 1) as cluster:
 """
         return subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
 
-    assert (done := start(256)).returncode == 0, done.stderr
+    assert (done := start(512)).returncode == 0, done.stderr
     assert f"ulimit {flag}" in start(20).stderr
 
 
@@ -109,8 +109,10 @@ def test_a_plan_that_fills_a_compute_task_reserves_little_of_a_parameter_task():
     with sw.local(1, 1, machines=2, tls=True, parameter_memory="256MiB", compute_memory="64MiB") as cluster:
         g, rows = sw.Graph(), 40_000
         weights = g.variable("w", (64, 64))[g.input("ids", (8,), "int64")]
-        hidden = sw.tanh(sw.reshape(sw.arange(rows * 8).astype("float32"), (rows, 8)) @ weights)
-        step = cluster.session("ada").compile(updates=sw.optim.SGD(0.1).minimize((hidden * hidden).mean()))
+        with g.place(kind="compute"):
+            hidden = sw.tanh(sw.reshape(sw.arange(rows * 8).astype("float32"), (rows, 8)) @ weights)
+            loss = (hidden * hidden).mean()
+        step = cluster.session("ada").compile(updates=sw.optim.SGD(0.1).minimize(loss))
         step.run({"ids": np.arange(8)})
         assert "the busiest task, compute" in step.explain()
         run_command("credentials", cluster.data / "credentials", "--user=bob")

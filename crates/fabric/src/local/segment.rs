@@ -22,7 +22,7 @@ const MOST_SEGMENT_BYTES: usize = 16 << 40;
 /// The most address space that one process has in its machine's shared memory.
 const MOST_REGION_BYTES: usize = 64 << 30;
 /// The least that it has, under a limit on file size or address space.
-const LEAST_REGION_BYTES: usize = 8 << 30;
+const LEAST_REGION_BYTES: usize = 4 << 30;
 /// The start of each region holds its owner's [`Heartbeat`], and then a task's ring. Its tensors follow.
 const HEADER_BYTES: usize = (size_of::<Heartbeat>() + size_of::<Ring>()).next_multiple_of(4 << 10);
 /// Tasks that run one program put each tensor at the same place in their regions. An agent reads them side by side, and
