@@ -15,6 +15,7 @@ The copies cannot be in the weights' own compile: which to take depends on the v
 
 A whole model's record replaces the dataset's own. If only some weights came, or all began cold beside a used dataset, `fit` goes on only if the records agree on tonight's files.
 Starting afresh would be right for a cold model, but not for one whose values are then written, so it is a refusal. Weights that are given as arrays in a new workspace cannot be told from an initializer, and count as untrained.
+So do those of a checkpoint that has no dataset and no marker, since it looks just like one of a model that was fed. `dd8ab6c7` left such a checkpoint if it made a warm model's weights and never compiled its dataset.
 
 **What failed.** The first version looked for a source's datasets by their positions, and so lost the record through a link that had only made the weights. `tests/cluster/test_data_histories.py` found that in 3 of 60 seeds.
 It also took any graph whose weights all came from one checkpoint for a whole model, so reading a teacher from the source would have set the record back.

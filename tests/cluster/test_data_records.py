@@ -109,6 +109,9 @@ def test_weights_whose_record_is_in_doubt_are_refused_until_the_program_speaks(w
         step.run()
     with pytest.raises(sw.InvalidRequest, match="already_read"):
         sw.fit(step, data)
+    session.save()
+    with pytest.raises(sw.InvalidRequest, match="already_read"):
+        train(workspace(), logs, init=sw.init.warm(session.workspace))
     data.resume(session, already_read="[01].parquet" if case == "a night without only_new" else "0.parquet")
     sw.fit(step, data)
     assert passes(session) == [case != "cold", 1, 1]

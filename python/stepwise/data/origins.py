@@ -98,9 +98,10 @@ def carry(session: Session, built: BuiltStep) -> BuiltStep:
     graph = built.graph
     if graph is None:
         return built
-    sources = {name: json.loads(source).get("Checkpoint") for name, _, source in built.native.imports()}
-    sources = {name: it for name, it in sources.items() if it}
-    watched = [data.name for data in graph._datasets if data._options.only_new]
+    imports = {name: json.loads(source) for name, _, source in built.native.imports()}
+    sources = {name: it["Checkpoint"] for name, it in imports.items() if "Checkpoint" in it}
+    filed = {name for name, it in imports.items() if "File" in it}
+    watched = [data.name for data in graph._datasets if data._options.only_new or filed]
     names = (name for name, _ in built.native.outline()[0]) if watched else sources
     if not (weights := [it for it in names if _is_weight(graph, it)]):
         return built
@@ -121,6 +122,12 @@ def carry(session: Session, built: BuiltStep) -> BuiltStep:
     if missing and not has_model and not any(_is_weight(graph, it) for it in arrival.held):
         for name in watched:
             arrival.note_cold(name)
+    filed = {
+        *filed.intersection(missing),
+        *(it for it, at in arrival.held.items() if at and not at.workspace),
+    }
+    for name in watched if filed.issuperset(it for it in graph.variables if _is_weight(graph, it)) else ():
+        arrival.note_file(name)
     return dataclasses.replace(built, native=built.native.with_sources(changed)) if changed else built
 
 
@@ -199,6 +206,11 @@ class _Arrival:
                 self._set(name, Origin(record=Record.UNKNOWN))
         return is_whole
 
+    def note_file(self, name: str) -> None:
+        """The model comes from a file, which does not say what it has been trained on."""
+        if f"{name}/position" not in self.held:
+            self._set(name, Origin(record=Record.UNKNOWN))
+
     def note_cold(self, name: str) -> None:
         """The new model has been trained on none of the files that the dataset has read."""
         own = State.read(self._session, name, self.held)
@@ -219,6 +231,12 @@ class _Arrival:
         last = pending(
             self._session, folder, own, self.held, any(it.name == untagged for it in source.contents)
         )
+        # It may have been renamed there, and has not been checked against the other datasets' records.
+        others = (
+            it for it in source.contents if last and it.name.endswith(f"{folder_of('', last.tag)}/order")
+        )
+        if last and last.record == Record.EMPTY and not mark_of(own) and any(others):
+            return Record.UNKNOWN, 0
         if last is None or (last.record == Record.EMPTY and not last.mark):
             return Record.COPIED, tag
         if last.copy == tag:
