@@ -136,7 +136,7 @@ async fn open(config: MasterConfig, listener: &mut Listener) -> Result<Arc<Maste
         && node.is_new()
         && let Some(running) = predecessor::find(&store, &address).await
     {
-        node.set_peers(vec![running]);
+        node.set_peers(running);
     }
     let voter = node.clone();
     let is_voter = Arc::new(move || voter.is_voter());

@@ -14,10 +14,10 @@ use stepwise_protocol::StoreId;
 /// How soon a new master with no peers asks again, if the store has failed to say whether another cluster is using it.
 const STORE_RETRY: Duration = Duration::from_secs(2);
 
-/// A master of the last cluster to claim the store, unless `own` was the only one.
+/// The masters of the last cluster to claim the store, unless `own` was the only one.
 ///
 /// Rule: silence is no sign that a cluster has stopped, whether it is the leader's or the store's. Only an operator can say so.
-pub(crate) async fn find(store: &Store, own: &str) -> Option<String> {
+pub(crate) async fn find(store: &Store, own: &str) -> Option<Vec<String>> {
     let leader = loop {
         match last_leader(store).await {
             Ok(leader) => break leader.filter(|leader| leader != own)?,
@@ -33,7 +33,7 @@ pub(crate) async fn find(store: &Store, own: &str) -> Option<String> {
         "the cluster at {leader} was the last to use this store, so this master waits to be added to it. If that cluster is gone \
          for good, or to take the store over from it, start this one with --peers {own}"
     );
-    leader.split(',').find(|master| *master != own).map(Into::into)
+    Some(leader.split(',').map(Into::into).collect())
 }
 
 async fn last_leader(store: &Store) -> Result<Option<String>, StoreError> {

@@ -30,8 +30,11 @@ pub(crate) struct Notice {
 impl Notice {
     /// The tasks share one link, so only their sums tell.
     pub fn note_backlog(&mut self, task: u16, backlog: Backlog, now: Duration) {
+        // Half a second says little by itself.
+        let earlier = self.backlogs.get(&task).map(|(_, it)| it.bytes_a_second);
+        let bytes_a_second = earlier.map_or(backlog.bytes_a_second, |it| it.midpoint(backlog.bytes_a_second));
         // A task's first report may be the first of all, and so show only its own share of the link.
-        let is_first = self.backlogs.insert(task, (now, backlog)).is_none();
+        let is_first = self.backlogs.insert(task, (now, Backlog { bytes_a_second, ..backlog })).is_none();
         let fresh = || self.backlogs.values().filter(|(at, _)| now - *at < BACKLOG_KEPT).map(|(_, it)| it);
         let unsent: f64 = fresh().map(|it| it.unsent_bytes as f64).sum();
         let rate: f64 = fresh().map(|it| it.bytes_a_second as f64).sum();

@@ -283,6 +283,8 @@ impl Coordinator {
         }
         // Its answer would be withheld, and the client would never learn why.
         if self.cx.store_error.is_some() && workspace.durability.needs_store_as_witness(&self.cx) {
+            self.cx.turned_away_at.retain(|_, at| self.cx.now - *at < super::status::RETRY_EXPECTED);
+            self.cx.turned_away_at.insert(id, self.cx.now);
             return Err(Error::Unavailable(self.cx.store_trouble()));
         }
         if open.generation.is_none()

@@ -1,12 +1,16 @@
 //! The cluster as its leader sees it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{LeaderLoad, MachineStatus, Status, Subject, TaskStatus, WorkspaceStatus};
 
 use super::client::Binding;
 use crate::Coordinator;
+
+/// A session that is turned away for want of the store counts as pending for this long, since it keeps asking.
+pub(super) const RETRY_EXPECTED: Duration = Duration::from_secs(5);
 
 impl Coordinator {
     pub(crate) fn status(&self, user: Option<&str>) -> Status {
@@ -89,10 +93,12 @@ impl Coordinator {
                 self.cx.store_error.is_some()
                     || !self.workspaces[id].shards().out_of_reach(&self.cx).is_empty()
             };
+            let turned_away_at =
+                self.cx.turned_away_at.get(id).copied().filter(|&at| self.cx.now - at < RETRY_EXPECTED);
             let held_up = waiting
                 .get(&Some(*id))
                 .copied()
-                .or(self.cx.gate.awaits_witnesses_since(*id).map(|_| 1))
+                .or(self.cx.gate.awaits_witnesses_since(*id).or(turned_away_at).map(|_| 1))
                 .filter(|_| is_held_up())
                 .unwrap_or(0);
             WorkspaceStatus {

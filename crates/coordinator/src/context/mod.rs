@@ -72,6 +72,8 @@ pub(super) struct Context {
     pub is_resigning: bool,
     /// What the store last said when it failed, unless it has worked since.
     pub store_error: Option<String>,
+    /// When a session of each workspace was last turned away for that.
+    pub turned_away_at: BTreeMap<WorkspaceId, Duration>,
     /// Who waits for each chore, plan and store call.
     pub chores: BTreeMap<ChoreId, WorkspaceId>,
     pub installs: BTreeMap<PlanId, WorkspaceId>,
@@ -123,6 +125,7 @@ impl Context {
             leases: Leases::default(),
             is_resigning: false,
             store_error: None,
+            turned_away_at: BTreeMap::new(),
             chores: BTreeMap::new(),
             installs: BTreeMap::new(),
             store_calls: BTreeMap::new(),

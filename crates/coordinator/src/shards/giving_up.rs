@@ -32,6 +32,13 @@ impl Shards {
         self.streams.rerouted.retain(|&machine| cx.members.notice(machine).is_some());
         let is_tight = |stream| notice_of(cx, stream).is_some_and(Notice::is_tight);
         self.streams.are_short_of_time = self.streams.open.values().any(is_tight);
+        if self.streams.are_short_of_time {
+            // These would share its links. They begin again once it is over.
+            let others = self.streams.open.iter().filter(|(_, stream)| stream.danger > Danger::Doomed);
+            for (shard, to) in Vec::from_iter(others.map(|(&shard, stream)| (shard, stream.to))) {
+                self.close_stream_to(cx, shard, to);
+            }
+        }
         // No stream can open during the last passes.
         let is_rescue_kept_waiting = self.streams.are_sealing()
             && self.holders.keys().any(|&machine| cx.members.notice(machine).is_some());

@@ -71,7 +71,9 @@ impl Shards {
         }
         let (mut streams, mut flawed) = self.survey(cx, delayed);
         // Only the choice of a place gains by the wait, and a move has its place already.
-        if is_awaiting && (!flawed.is_empty() || streams.iter().any(|&(danger, ..)| danger < Danger::Slight))
+        if self.streams.are_short_of_time
+            || is_awaiting
+                && (!flawed.is_empty() || streams.iter().any(|&(danger, ..)| danger < Danger::Slight))
         {
             flawed.retain(|&danger, _| danger == Danger::Doomed);
             streams.retain(|&(danger, ..)| danger == Danger::Doomed);
@@ -84,6 +86,11 @@ impl Shards {
             flawed.remove(&Danger::Slight);
         }
         let is_any_doomed = flawed.contains_key(&Danger::Doomed);
+        for &shard in flawed.get(&Danger::Doomed).into_iter().flatten() {
+            for copy in cx.state(self.id).lagging.of(shard) {
+                self.try_elsewhere(cx, shard, copy.task);
+            }
+        }
         let repairs = self.place_new_copies(cx, needs, flawed);
         // These would take the links and the room that a repair needs.
         if is_any_doomed || repairs.iter().any(|&(danger, ..)| danger < Danger::Slight) {
@@ -114,13 +121,16 @@ impl Shards {
             holders.extend(entry.holders(shard.index));
             let asked = self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
             let destination = asked.filter(|task| !holders.contains(task));
-            let lagging =
-                self.copies.lagging.found(cx, state, shard).filter(|copy| cx.is_good_host(copy.task));
+            let danger = sites.layout(entry, shard.index, &holders).danger();
+            // A doomed shard has no time to find out whether the machine that has just failed it is well again.
+            let lagging = self.copies.lagging.found(cx, state, shard).filter(|copy| {
+                cx.is_good_host(copy.task)
+                    && (danger != Some(Danger::Doomed) || copy.version == entry.version_of(shard.index))
+            });
             if let Some(copy) = lagging.filter(|_| destination.is_none()) {
                 // It has far less to fetch than a new copy, unless that is about to be sealed. Then no stream can open.
                 self.streams.cancel_unless_to(shard, copy.task);
             }
-            let danger = sites.layout(entry, shard.index, &holders).danger();
             self.streams.note_danger(shard, danger.unwrap_or(Danger::Slight));
             let is_content = danger.is_none() && destination.is_none();
             if is_content || self.streams.has(shard) || !self.is_sound(cx, shard, holders[0]) {

@@ -122,6 +122,23 @@ fn steps_wait_from_the_start_if_they_undo_all_that_is_sent() {
 }
 
 #[test]
+fn a_shard_whose_other_holder_fails_during_the_notice_does_not_go_back_there() {
+    let (mut world, mut client) = trained(2, 2);
+    add_machine(&mut world);
+    world.agents[THIRD].passes = Some(Vec::new());
+    world.report(PARAMETER, Report::Leaving);
+    world.pass(seconds(4));
+    world.disconnect(OTHER);
+    world.run(&mut client, "b").unwrap();
+    world.agents[OTHER].passes = Some(Vec::new());
+    world.join(OTHER);
+    world.pass(seconds(4));
+    world.release_passes(THIRD);
+    world.pass(seconds(2));
+    assert!(holds(&world, THIRD));
+}
+
+#[test]
 fn a_machine_that_is_cut_off_keeps_no_shard_from_its_peers() {
     let (mut world, _) = trained(3, 1);
     world.agents[THIRD].unreachable = vec![MachineId(0), MachineId(1)];

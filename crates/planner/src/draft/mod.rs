@@ -44,7 +44,13 @@ struct Draft {
 
 impl Draft {
     fn model(&self) -> Model {
-        Model::new(&self.net, &self.messages, &self.order, &self.fit)
+        Model::new(
+            &self.net,
+            &self.messages,
+            &self.order,
+            self.fit.most_in_flight,
+            self.fit.step_bytes.clone(),
+        )
     }
 }
 

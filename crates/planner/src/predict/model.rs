@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 use stepwise_graph::{NodeId, VariableRef};
 use stepwise_program::{Action, Place, REACH, Register, ShardRef, Takeover, TaskId};
 
-use crate::memory::MemoryFit;
 use crate::net::{Net, WireId};
 use crate::partition::Message;
 
@@ -57,9 +56,14 @@ pub(super) enum Kind {
 }
 
 impl Model {
-    pub(crate) fn new(net: &Net, messages: &[Message], order: &[u32], fit: &MemoryFit) -> Self {
-        let (overlap, step_bytes) = (net.overlap, fit.step_bytes.clone());
-        let model = Self { overlap, step_bytes, ..Self::without_jobs(fit.most_in_flight) };
+    pub(crate) fn new(
+        net: &Net,
+        messages: &[Message],
+        order: &[u32],
+        most_in_flight: u32,
+        step_bytes: BTreeMap<TaskId, u64>,
+    ) -> Self {
+        let model = Self { overlap: net.overlap, step_bytes, ..Self::without_jobs(most_in_flight) };
         let (processes, needs, stores, owned) = Default::default();
         let jobs = Vec::with_capacity(2 * messages.len() + net.work.len());
         let mut builder =
