@@ -81,14 +81,14 @@ def test_a_write_that_was_saved_ends_nothing(cluster, session, fault):
     assert session.read("total") == 1010
 
 
-def test_a_write_to_a_variable_that_it_does_not_use_ends_nothing(cluster, session):
-    actions = {
-        3: session.save,
-        4: lambda: write_elsewhere(cluster, "other"),
-        7: lambda: restore_last(cluster),
-    }
-    with pytest.warns(RuntimeWarning, match="also undid 1 steps"):
-        assert sw.fit(adding(session, 1), 10, 1, None, on_result=script(actions)).losses
+@pytest.mark.parametrize("run", [None, "side"])
+def test_a_write_to_a_variable_that_it_does_not_use_is_left_to_a_run_that_can_be_told(cluster, session, run):
+    with cluster.session("shared", run) as other:
+        write = other.compile(updates=sw.Graph().variable("other", ()).add(1))
+        leave = other.close if run else int
+        actions = {3: session.save, 4: write.run, 5: leave, 7: lambda: restore_last(cluster)}
+        with pytest.warns(RuntimeWarning, match="also undid 1 steps"):
+            assert sw.fit(adding(session, 1), 10, 1, None, on_result=script(actions)).losses
     assert session.read("total") == 10
 
 

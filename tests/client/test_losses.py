@@ -1,5 +1,7 @@
 """What a session is told of rollbacks and of its history is true, and is of its own workspace."""
 
+import shutil
+
 import pytest
 
 import stepwise as sw
@@ -126,6 +128,21 @@ def test_a_loss_of_a_namesake_on_another_cluster_cannot_be_acknowledged():
             there.acknowledge(loss)
         with pytest.raises(sw.StepsLost):
             there.save()
+
+
+def test_nor_can_that_of_a_cluster_on_a_copy_of_the_store(tmp_path):
+    with sw.local(1, 1, store=tmp_path / "first") as cluster:
+        saved = cluster.session().save()
+    shutil.copytree(tmp_path / "first", tmp_path / "second")
+    with (
+        sw.local(1, 1, store=tmp_path / "first") as first,
+        sw.local(1, 1, store=tmp_path / "second") as second,
+    ):
+        here, there = first.session(), second.session()
+        loss, step = here.restore(saved), lose_a_step(there, second.session())
+        with pytest.raises(sw.InvalidRequest, match="not this workspace's"):
+            there.acknowledge(loss)
+        assert told(step).generation == loss.generation
 
 
 def test_a_retry_whose_variant_cannot_be_compiled_is_not_told_that_it_was_not_applied(cluster, monkeypatch):

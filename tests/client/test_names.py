@@ -169,9 +169,8 @@ def test_a_loop_names_its_final_save_and_can_be_run_again(session):
     assert session.read("w") == 3
 
 
-def test_a_loop_that_goes_on_beyond_its_name_is_saved_all_the_same(session):
-    step = counter(session)
-    sw.fit(step, 6, name="night", keep="monday", steps=3)
-    with pytest.raises(sw.CheckpointError, match="'monday' is taken"):
-        sw.fit(step, 6, name="night", keep="monday")
+def test_a_loop_whose_name_is_taken_meanwhile_is_saved_all_the_same(session):
+    step = session.compile(updates=sw.Graph().variable("total", ()).add(1))
+    with pytest.raises(sw.CheckpointError, match="is taken"):
+        sw.fit(step, 6, 1, keep="night", on_result=lambda index, _: index == 2 and session.save(keep="night"))
     assert [it.step for it in session.checkpoints()] == [3, 6]

@@ -1,6 +1,7 @@
 """Odd bits and odd shapes, on which a cluster and the serial session must agree."""
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import stepwise as sw
@@ -35,3 +36,9 @@ def test_a_lookup_by_no_ids_may_have_a_very_long_axis(session):
     table, ids = g.variable("table", (4, 3), shards=2), g.input("ids", (None, None), "int64")
     rows = session.compile(table[ids]).run({ids: np.zeros((2**32, 0), "int64")}).value
     assert rows.shape == (2**32, 0, 3)
+
+
+def test_a_pandas_column_is_written_by_position_and_not_by_label(session):
+    frame = pd.DataFrame({"id": [0, 1, 2], "price": [30.0, 10.0, 20.0]}).sort_values("price")
+    session.write(sw.Graph().variable("prices", (3,)), frame.price, rows=frame.id)
+    assert session.read("prices").tolist() == [30, 10, 20]

@@ -489,6 +489,23 @@ impl PyStep {
         })
     }
 
+    /// The same step, which is refused where it would have made one of the variables that it reads.
+    fn without_first_values(&self) -> PyResult<Self> {
+        let (mut step, read) =
+            (Step::clone(&self.step), std::collections::BTreeSet::from_iter(self.read_variables()));
+        for (id, variable) in (0..).map(VariableRef).zip(self.step.graph.variables()) {
+            if read.contains(&*variable.name) {
+                let rest = variable.import().map_or(&variable.init, |import| &import.rest).clone();
+                let (source, fit) = (ImportSource::Upload(Default::default()), Default::default());
+                let nothing = Import { source, rest, fit, is_optional: false, is_fork: false };
+                step.graph
+                    .set_initializer(id, Initializer::Import(Box::new(nothing)))
+                    .map_err(graph_error)?;
+            }
+        }
+        Ok(Self { step: Arc::new(step) })
+    }
+
     /// The same step, in which these variables have whole first values, for the serial interpreter. Each is made from
     /// the source's array or its file, or from its `rest` if it has neither. A string says why it cannot be had.
     fn with_values(&self, sources: BTreeMap<String, Option<Bound<'_, PyAny>>>) -> PyResult<Self> {

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import functools
 import itertools
 import os
@@ -16,17 +17,20 @@ from typing import Any, TypeVar
 import numpy as np
 from tqdm.auto import tqdm
 
+from stepwise._evaluate import replay
 from stepwise._evaluate.measures import Fetched, Measure, Value
 from stepwise._fit.batches import length_of
 from stepwise._fit.curves import Curves
 from stepwise._graph.origin import graph_error
 from stepwise._session import evaluations
 from stepwise._session.base import Session
+from stepwise._session.built import build_step
 from stepwise._session.records import Checkpoint, Result
-from stepwise._session.step import CompiledStep, Feeds, Work
+from stepwise._session.step import CompiledStep, Feeds, Variant, Work
 from stepwise.data import Dataset
 from stepwise.errors import (
     CheckpointError,
+    Error,
     InvalidRequest,
     OutcomeUnknown,
     Overloaded,
@@ -52,6 +56,15 @@ class Evaluation(dict[str, Value]):
 
 class _WeightsMayHaveChanged(Exception):
     """A step that may have written has come between two of an evaluation's."""
+
+
+class _Reader(CompiledStep):
+    """It fails where another step would make a dropped variable again, at its first value."""
+
+    def _compile(self, fed: Iterable[Any]) -> Variant:
+        built = build_step(self._fetch, self._updates, fed)
+        built = dataclasses.replace(built, native=built.native.without_first_values())
+        return Variant(self.session, built, self._placer)
 
 
 def evaluate(
@@ -91,10 +104,7 @@ def evaluate(
     fetched = scoring.run_in_place() if checkpoint is None else None
     if fetched is None:
         if checkpoint is None and isinstance(batches, Iterator):
-            raise InvalidRequest(
-                "other steps are changing the workspace, and an iterator's batches cannot be had again: "
-                "pass checkpoint=session.save(), or a list"
-            )
+            raise replay.refusal()
         checkpoint, fetched = scoring.run_in_fork(checkpoint)
     report = Evaluation((metric.name, metric(fetched)) for metric in metrics)
     report.examples = len(next(iter(fetched.values())))
@@ -129,8 +139,10 @@ class _Scoring:
             raise ValueError(f"the step does not read {batches!r}")
         self._fed = (*step._fed, *([batches._index()] if isinstance(batches, Dataset) else []))
         self._source: Checkpoint | None = None
-        self._here = self._patiently(lambda: self._compile(step.session))
-        if changed := sorted(self._here._plain.updated):
+        self._again: replay.Replay | None = None
+        native = build_step(self._fetch, step._updates, self._fed).native
+        self._read = set(native.read_variables())
+        if changed := sorted(set(native.updated_variables())):
             raise graph_error(
                 "evaluate",
                 f"the step would change {changed}. Leave out its updates, call train(False) on a PyTorch "
@@ -140,12 +152,28 @@ class _Scoring:
     def run_in_place(self) -> Fetched | None:
         """None if the weights may have changed meanwhile. A rollback can do that without taking a number."""
         session = self._step.session
-        rollbacks = len(self._patiently(session.losses))
-        with contextlib.suppress(_WeightsMayHaveChanged):
-            fetched = self._run(self._here)
-            if len(self._patiently(session.losses)) == rollbacks:
-                return fetched
-        return None
+        rollbacks, ids = len(self._patiently(session.losses)), self._identify()
+        if not isinstance(self._batches, Dataset | Sequence | Iterator):
+            self._again = replay.Replay(self._batches)
+        try:
+            fetched = self._run(self._patiently(lambda: self._compile(session)))
+        except _WeightsMayHaveChanged:
+            return None
+        except Error as error:
+            if not isinstance(error, Unavailable | Overloaded | OutcomeUnknown | StepsLost):
+                self._identify()
+            raise
+        return (
+            fetched if self._identify() == ids and len(self._patiently(session.losses)) == rollbacks else None
+        )
+
+    def _identify(self) -> dict[str, int | None]:
+        """What tells these variables from any successors. A drop takes no number either."""
+        variables = self._patiently(self._step.session.variables)
+        ids = {it.name: it._id for it in variables if it.name in self._read}
+        if dropped := sorted(self._read - ids.keys()):
+            raise InvalidRequest(f"the step reads {dropped}, which the workspace no longer has")
+        return ids
 
     def run_in_fork(self, wanted: Checkpoint | str | None) -> tuple[Checkpoint, Fetched]:
         """By default it is of a new save."""
@@ -170,7 +198,7 @@ class _Scoring:
         """A variable that the checkpoint lacks would be evaluated at its first value."""
         session, name = self._step.session, wanted if isinstance(wanted, str) else wanted.id
         checkpoint, saved = session._contents(session.workspace, name, session._owner)
-        if missing := sorted(self._here._variables() - {it.name for it in saved}):
+        if missing := sorted(self._read - {it.name for it in saved}):
             raise CheckpointError(f"the checkpoint {name!r} lacks {missing}, which the step reads")
         return checkpoint
 
@@ -194,11 +222,11 @@ class _Scoring:
         parts: dict[Any, list[np.ndarray]] = {name: [] for name in self._fetch}
         feeds, last = self._feeds(), None
         disable = None if self._progress is None else not self._progress
-        total = length_of(feeds)
-        total = self._batches.steps_per_epoch if isinstance(self._batches, Dataset) else total
+        batches = self._batches
+        total = batches.steps_per_epoch if isinstance(batches, Dataset) else length_of(batches)
         with contextlib.closing(self._results(step, iter(feeds))) as results:
             for result in tqdm(results, "Evaluating", total, leave=False, unit="step", disable=disable):
-                if step is self._here and last is not None:
+                if step.session is self._step.session and last is not None:
                     last = self._check_only_reads(last, result.step)
                 last = max(last or 0, result.step)
                 for name, arrays in parts.items():
@@ -219,16 +247,16 @@ class _Scoring:
 
     def _compile(self, session: Session) -> CompiledStep:
         step = self._step
-        return session.compile(self._fetch, step._updates, feed=self._fed, placer=step._placer)
+        return _Reader(session, self._fetch, step._updates, self._fed, step._placer)
 
     def _feeds(self) -> Iterable[Feeds]:
         if not isinstance(self._batches, Dataset):
-            return self._batches
+            return self._again or self._batches
         return ({self._fed[-1]: index} for index in range(self._batches.steps_per_epoch))
 
     def _results(self, step: CompiledStep, feeds: Iterator[Feeds]) -> Generator[Result, None, None]:
         """In order. A step that the cluster could not take is submitted again, with those behind it."""
-        fork = None if step is self._here else step.session
+        fork = None if step.session is self._step.session else step.session
         pending: deque[tuple[Work, Future[Result]]] = deque()
         has_failed = False
 

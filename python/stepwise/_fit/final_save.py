@@ -14,17 +14,30 @@ class FinalSave:
     def __init__(self, session: Session, prefix: str, name: str | None) -> None:
         self._session, self._prefix = session, prefix
         self._name = None if name is None else checked_name(name)
-        if (taken := self._named()) is not None and not self._has_ended_in(taken):
-            raise CheckpointError(
-                f"the name {name!r} is taken by the checkpoint {taken.id!r}, of step {taken.step}: "
-                "release it, or choose another"
-            )
+        self._has_trained = False
+        self._taken = None if name is None else next(iter(self._kept()), None)
+        if self._taken is not None and self._earlier_end() is None:
+            raise self._refusal(self._taken)
+
+    @property
+    def has_name(self) -> bool:
+        """Whether the loop had ended, and taken its name, before this call."""
+        return self._taken is not None
+
+    def note_batch(self) -> None:
+        """Comes before each batch is submitted."""
+        if self._taken is not None:
+            raise self._refusal(self._taken)
+        self._has_trained = True
 
     def __call__(self) -> Checkpoint:
+        if (self._name is not None or not self._has_trained) and self._earlier_end() is not None:
+            # This shows that the store has it, and mends it if it is the last. It pushes no loop's end out.
+            self._session.save()
+            if (earlier := self._earlier_end()) is not None:
+                return earlier if self._name is None else self._session.keep(earlier, self._name)
         if self._name is None:
             return self._session._save_loop_end()
-        if (taken := self._named()) is not None and self._has_ended_in(taken):
-            return taken
         try:
             return self._session.save(keep=self._name)
         except SaveUnfinished:
@@ -34,12 +47,20 @@ class FinalSave:
             # saved even if the name cannot be had.
             return self._session.keep(self._session._save_loop_end(), self._name)
 
-    def _named(self) -> Checkpoint | None:
-        checkpoints = [] if self._name is None else self._session.checkpoints()
-        return next((it for it in checkpoints if self._name in it.names), None)
+    def _refusal(self, taken: Checkpoint) -> CheckpointError:
+        return CheckpointError(
+            f"the name {self._name!r} is taken by the checkpoint {taken.id!r}, of step {taken.step}: "
+            "release it, or choose another"
+        )
 
-    def _has_ended_in(self, checkpoint: Checkpoint) -> bool:
-        """Whether the checkpoint holds all of the loop's steps that stand, and there are some."""
-        history = self._session.history()
+    def _kept(self) -> list[Checkpoint]:
+        """The checkpoints that are kept as this one is to be, oldest first."""
+        checkpoints = self._session.checkpoints()
+        return [it for it in checkpoints if (it.ends_loop if self._name is None else self._name in it.names)]
+
+    def _earlier_end(self) -> Checkpoint | None:
+        """The first of those that holds all of the loop's steps that stand, if there are any such steps."""
+        history = self._session.history() if (kept := self._kept()) else []
         last = next((it.step for it in reversed(history) if is_own(it.key, self._prefix)), None)
-        return last is not None and any(last <= it.step == checkpoint.step for it in history)
+        holding = {it.step for it in history if last is not None and it.step >= last}
+        return next((it for it in kept if it.step in holding), None)

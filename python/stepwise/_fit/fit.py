@@ -78,7 +78,8 @@ def fit(
         in_flight: How many steps are under way at once.
         save_every: An int counts steps, a float or a timedelta is seconds, and None saves only at the end.
         steps: Stops after this many batches.
-        seconds: Starts no new batch after this long.
+        seconds: Starts no new batch after this long. Each call has that time anew, until the loop has taken
+            its `keep` name.
         on_result: Called with each batch's index and result, in order; and again if it is run again, or if
             the call itself raised an error that the loop retries. It is not called for the batches from
             before the loop resumed. If a fault loses a result, `fit` raises `ResultExpired`.
@@ -90,7 +91,8 @@ def fit(
             if another run of the workspace has committed such keys.
         final_save: Whether to save at the end. That checkpoint stays until seven more loops have ended.
         keep: A name for that checkpoint, which then stays until it is released. If the name is taken, it
-            raises `CheckpointError` before the first step, unless this very loop took it in an earlier run.
+            raises `CheckpointError` before the first step, unless this very loop took it and has no
+            batch left.
         patience: Gives up, raising the last error, after this many seconds of nothing but failures. If
             steps commit while every save fails for so long, it raises `CheckpointError`.
         skip_nonfinite: Whether to leave out a batch whose loss or gradient is NaN or infinite, and count it
@@ -119,7 +121,10 @@ def fit(
     dataset = batches if isinstance(batches, Dataset) and name is not None else None
     this = names.next(name, None if dataset is None else session._notes.restarts[dataset.name])
     prefix = f"{session.run}/{this.label}{suffix}/"
-    saver = Saver(session, save_every, FinalSave(session, prefix, keep) if final_save else None, patience)
+    final = FinalSave(session, prefix, keep) if final_save else None
+    if seconds is not None and final is not None and final.has_name:
+        seconds = 0
+    saver = Saver(session, save_every, final, patience)
     presence = RunningLoop(prefix, frozenset(step._variables()), functools.partial(is_own, prefix=prefix))
     with (
         running(session, presence, step._plain.updated),
@@ -139,6 +144,7 @@ def fit(
             drains=Drains(step, prefix),
             progress=Progress(end),
             deadline=math.inf if seconds is None else time.monotonic() + seconds,
+            final_save=final,
         )
         report = loop.run()
         if loop.progress.done <= end:

@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches, Epochs
 from stepwise._fit.display import Display
 from stepwise._fit.drains import Drains
+from stepwise._fit.final_save import FinalSave
 from stepwise._fit.keys import index_in
 from stepwise._fit.others import Others
 from stepwise._fit.progress import Progress
@@ -58,6 +59,7 @@ class Loop:
     patience: float
     progress: Progress
     deadline: float
+    final_save: FinalSave | None
     report: FitReport = field(default_factory=FitReport)
     window: deque[Future[Result]] = field(default_factory=deque)
     """The batches that are under way, which are the next after those that are done."""
@@ -68,6 +70,8 @@ class Loop:
     failing_since: float | None = None
     alone: int | None = None
     """No other batch is submitted while this one is under way."""
+    is_submitting: bool = False
+    """Whether a batch may be under way that is not in the window yet."""
     submitter: Submitter = field(init=False)
     recovery: Recovery = field(init=False)
 
@@ -163,8 +167,8 @@ class Loop:
             self._drain()
             self.recovery.doubt(error.__cause__)
         except KeyboardInterrupt:
-            # The newest first, so that the batches which commit leave no gap.
-            for future in reversed(self.window):
+            # The newest first, so that the batches which commit leave no gap. Without that one, none.
+            for future in () if self.is_submitting else reversed(self.window):
                 abandon(future)
             raise
         except Exception:
@@ -206,6 +210,8 @@ class Loop:
             return False
         if not self._follows_window():
             return False
+        if self.final_save is not None:
+            self.final_save.note_batch()
         if index in self.drains:
             if self.window:
                 return False
@@ -214,7 +220,9 @@ class Loop:
             self.alone = index
         if not self.window:
             self.recovery.start.record()
+        self.is_submitting = True
         self.window.append(self.submitter.submit(work, index))
+        self.is_submitting = False
         self.step.session._notes.loops.add(self.prefix)
         self.progress.reached = max(self.progress.reached, index + 1)
         return True

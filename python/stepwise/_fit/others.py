@@ -2,7 +2,7 @@
 
 A loss lists keys, so a step counts as a change unless its key shows otherwise. It may be a claim, or a step
 of a loop that has neither ended nor raised, which runs it again. Or it may have labels that name none of this
-loop's variables.
+loop's variables. Such a loop or write is left to its own run, so only while that can still be told.
 
 A loss that is not exact may list nothing. But the leader knows that a loop is under way, and so has had the
 store record any write beside it: see `ledger::loops`. If it has forgotten the loop, or a backup has
@@ -11,10 +11,12 @@ erased that record, any such loss counts.
 
 from __future__ import annotations
 
-from stepwise._fit.keys import is_own
+import itertools
+
+from stepwise._fit.keys import index_in, is_own
 from stepwise._session import claims, evaluations
 from stepwise._session.base import Session
-from stepwise._session.records import Commit
+from stepwise._session.records import Commit, KnownLoops
 from stepwise._session.running import RunningLoop
 from stepwise.errors import Loss
 
@@ -27,6 +29,9 @@ class Others:
         self._labels = {label for name in loop.variables for label in evaluations.labels_of(name)}
         self._unended = [loop.prefix]
         self._is_forgotten = False
+        self._known = KnownLoops([], [])
+        self._orphaned_before: set[str] | None = None
+        """The loops that were orphaned when this call began."""
         self._left_by_earlier_program: list[str] | None = None
         """The run's loops that had raised before this program, which is being run again, came to this one."""
         self._last_change: str | None = None
@@ -35,7 +40,9 @@ class Others:
     def announce(self) -> None:
         """Tells the leader of the loop. The history comes after this, and has any earlier write."""
         self._session._set_loop(self._loop.prefix, "Running")
-        known = self._session._known_loops()
+        known = self._known = self._session._known_loops()
+        if self._orphaned_before is None:
+            self._orphaned_before = set(known.orphaned)
         self._unended = [self._loop.prefix, *known.unended]
         if self._left_by_earlier_program is None:
             called, run = self._session._notes.loops, f"{self._session.run}/"
@@ -64,6 +71,22 @@ class Others:
             return "may have undone a write, which may have changed its variables"
         if self._is_forgotten and not had_ended and not all(loss.exact for loss in losses):
             return "may have undone a write of which the masters kept no record"
+        return None
+
+    def find_orphaned(self, history: list[Commit], losses: list[Loss]) -> str | None:
+        """Describes a change that these losses undid, and whose own run cannot be told so just now."""
+        standing = {key for _, key in history}
+        for key in self._known.orphaned_keys:
+            is_idle = claims.is_claim(key) or evaluations.labels_in(key, of_writes=False) is not None
+            if key not in standing and not is_idle:
+                return f"undid the step {key!r}, whose program has gone"
+        if all(loss.exact for loss in losses):
+            return None
+        keys = (key for _, key in history)
+        beside = list(itertools.dropwhile(lambda key: index_in(key, self._loop.prefix) is None, keys))
+        for prefix in self._known.orphaned:
+            if prefix not in (self._orphaned_before or ()) or any(is_own(key, prefix) for key in beside):
+                return f"may have undone batches of the loop '{prefix}', whose program has gone"
         return None
 
     def _is_change(self, key: str, is_of_run: bool = False) -> bool:

@@ -6,6 +6,7 @@ It accepts only the losses that running the loop's batches again makes up for.
 from __future__ import annotations
 
 import math
+import time
 import warnings
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -36,6 +37,10 @@ from stepwise.errors import (
 
 MOST_SETBACKS = 10
 """How often in a row the program itself may take a loop back, with the loop getting no further in between."""
+RECONNECTION_SECONDS = 5.0
+"""After a rollback, a loop waits this long for another run's session to come back and hear of its loss."""
+RECONNECTION_POLL_SECONDS = 0.5
+"""How often it looks meanwhile."""
 _FREE = "the run has not used this key"
 
 
@@ -106,8 +111,7 @@ class Recovery:
         """Sets the loop's progress by the history, if it is in doubt, or says why the loop must end."""
         if not self.unsure:
             return
-        self.others.announce()
-        history = self.step.session.history()
+        history = self._announce()
         start = self.start = self.start or Start(self.step, self.prefix, history, self._limit())
         refusal, self.refusal = self.refusal, None
         if refusal is not None and not start.is_overtaken(history):
@@ -157,6 +161,20 @@ class Recovery:
         self.display.restart(self.progress.done, self._limit())
         self.unsure = False
 
+    def _announce(self) -> list[Commit]:
+        """Gives the history. A session that a fault has only cut off is first given time to come back."""
+        deadline, lost = time.monotonic() + RECONNECTION_SECONDS, self.unacknowledged
+        while True:
+            self.others.announce()
+            history = self.step.session.history()
+            if (
+                not lost
+                or time.monotonic() >= deadline
+                or not self.others.find_orphaned(history, lost.losses)
+            ):
+                return history
+            time.sleep(RECONNECTION_POLL_SECONDS)
+
     def _why_beyond_repair(self, start: Start, history: list[Commit], losses: list[Loss]) -> str | None:
         """None if running this call's batches again makes up for these losses, so that it may accept them."""
         last, notes = losses[-1], self.step.session._notes
@@ -175,7 +193,8 @@ class Recovery:
                 f"{last.reason}. Call session.acknowledge(error), and drop it again"
             )
         had_ended = self.progress.reached is None and self._standing(history) >= self._limit()
-        if undone := self.others.find_undone(history, losses, had_ended):
+        undone = self.others.find_undone(history, losses, had_ended)
+        if undone := undone or self.others.find_orphaned(history, losses):
             notes.refused[self.prefix] = last.generation
             return (
                 f"{rollback} {undone}. It is not this loop's, so the loop cannot run it again: "

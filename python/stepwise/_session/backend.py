@@ -90,7 +90,7 @@ class Backend(ABC):
         """Tells the leader how a loop stands, so that a loss can say if it has undone a write beside it."""
 
     def _interrupt_loop(self, prefix: str) -> None:  # noqa: B027
-        """The same for a loop that is raising. It neither waits nor fails."""
+        """The same for a loop that is raising. It waits only briefly, and does not fail."""
 
     def _known_loops(self) -> KnownLoops:
         return KnownLoops([], [])

@@ -377,8 +377,11 @@ class Session(Backend):
         It raises `InvalidRequest` if they are another workspace's. Each `Loss` names its `workspace`.
         """
         losses = [error] if isinstance(error, Loss) else error.losses
+        # A cluster on a copy of the store has the same folders, and losses of its own.
+        news = [it for it in losses if it.folder is not None and it.generation > self._notes.acknowledged]
+        own = self.losses() if news and all(map(self._owns, news)) else []
         for loss in losses:
-            if not self._owns(loss):
+            if not self._owns(loss) or (loss in news and loss not in own):
                 raise InvalidRequest(f"the loss is not this workspace's, but another's: {loss.workspace!r}")
         self._accept(losses, is_asked_for=False)
 

@@ -76,6 +76,10 @@ class KnownLoops(NamedTuple):
     """Beside these, the leader may not have recorded other sessions' writes."""
     interrupted: Sequence[str] = ()
     """These have raised, and may never be resumed."""
+    orphaned: Sequence[str] = ()
+    """Nobody can tell these of a loss, since their runs have no name and no open session."""
+    orphaned_keys: Sequence[str] = ()
+    """The last key of each series that such a run has lost, in the losses that are yet to be acknowledged."""
 
 
 LoopState = str | dict[str, int]
@@ -189,13 +193,14 @@ class VariableInfo:
     provenance: Provenance | None = field(default=None, compare=False)
     """What a warm start copied it from, if that is recorded."""
     _replaces_saved: bool = field(default=False, compare=False, repr=False)
+    _id: int | None = field(default=None, compare=False, repr=False)
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
         """Makes one from the leader's reply."""
         held = tuple(fields["homes"]), tuple(map(tuple, fields["standbys"]))
         divided = fields["shards"], tuple(fields["first_rows"])
-        began = Provenance.from_wire(fields["provenance"]), fields["replaces_saved"]
+        began = Provenance.from_wire(fields["provenance"]), fields["replaces_saved"], fields["id"]
         return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), *held, *divided, *began)
 
 

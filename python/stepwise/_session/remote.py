@@ -63,6 +63,8 @@ FED_BYTES = 1 << 20
 """A write of no more than this goes as a feed, which needs no store."""
 LOADING_POLL_SECONDS = 0.1
 SAVING_POLL_SECONDS = 0.5
+FAREWELL_SECONDS = 2.0
+"""A loop that raises waits this long for the leader to hear of it, since its program may exit next."""
 
 
 def connect(
@@ -307,7 +309,7 @@ class RemoteSession(Session):
 
     def _interrupt_loop(self, prefix: str) -> None:
         with contextlib.suppress(Error):
-            control.start_set_loop(self._connection, prefix, "Interrupted")
+            ends_within(control.start_set_loop(self._connection, prefix, "Interrupted"), FAREWELL_SECONDS)
 
     def _known_loops(self) -> KnownLoops:
         return control.known_loops(self._connection)

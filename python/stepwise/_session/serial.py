@@ -212,9 +212,13 @@ class SerialSession(Session):
             infos = variables_of(self._open)
             saved = self._saved.get(None)
             later = {name for name, it in saved.ids.items() if self._ids.get(name) != it} if saved else ()
+            ids = self._identified()
             return [
                 dataclasses.replace(
-                    it, provenance=self._copied.get(it.name), _replaces_saved=it.name in later
+                    it,
+                    _id=ids[it.name],
+                    provenance=self._copied.get(it.name),
+                    _replaces_saved=it.name in later,
                 )
                 for it in infos
             ]

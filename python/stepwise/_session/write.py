@@ -22,7 +22,8 @@ def assignment(info: VariableInfo, values: Any, rows: range | np.ndarray) -> Ass
     if not isinstance(rows, range) and rows.ndim != 1:
         raise InvalidRequest(f"write to '{info.name}': rows must be a slice or a vector of ids")
     shape = (len(rows), *info.shape[1:])
-    values = dtypes.from_dlpack(values)
+    # pandas indexes by label, and the rows go by position.
+    values = np.asarray(values) if hasattr(values, "iloc") else dtypes.from_dlpack(values)
     if not getattr(values, "shape", ()):
         try:
             values = dtypes.to_array(values, info.dtype)

@@ -428,6 +428,7 @@ fn describe(cx: &Context, workspace: WorkspaceId, id: VariableId) -> VariableInf
     let (homes, standbys) = (names(&entry.homes), entry.standbys.iter().map(names).collect());
     let first_rows = entry.shards().map(|(shard, _)| entry.sharding().range(shard).start).collect();
     VariableInfo {
+        id: Some(id),
         name: name.clone(),
         dtype: *dtype,
         shape: shape.clone(),

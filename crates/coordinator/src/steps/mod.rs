@@ -17,6 +17,7 @@ mod crashes;
 mod epochs;
 mod invariants;
 mod keys;
+mod loops;
 mod order;
 mod parcels;
 mod requests;

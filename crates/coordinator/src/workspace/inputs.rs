@@ -109,13 +109,8 @@ impl Workspace {
             }
             Request::Loops => {
                 access?;
-                let loops = &cx.metadata(self.id).loops;
-                let [unended, interrupted] = [false, true].map(|has_raised| {
-                    let these = loops.unended.iter().filter(|it| it.is_interrupted() == has_raised);
-                    these.map(|it| it.prefix.clone()).collect()
-                });
-                let forgotten = loops.forgotten.iter().cloned().collect();
-                cx.out.reply(caller, Ok(Reply::Loops { unended, forgotten, interrupted }));
+                let loops = self.steps.known_loops(cx, session);
+                cx.out.reply(caller, Ok(loops));
             }
             Request::LastLoop => {
                 access?;

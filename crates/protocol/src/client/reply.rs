@@ -89,6 +89,12 @@ pub enum Reply {
         /// Those that have raised, and may never be resumed.
         #[serde(default)]
         interrupted: Vec<String>,
+        /// Those of either kind that are *orphaned*: their run has ended, or has no name and no open session. Nobody can tell it of a loss.
+        #[serde(default)]
+        orphaned: Vec<String>,
+        /// The last key of each series of such a run's, in the losses that the session has yet to acknowledge.
+        #[serde(default)]
+        orphaned_keys: Vec<String>,
     },
     /// A parcel to fill or to collect for this call. It is [`NEWS`](super::NEWS), and comes before the call's answer.
     Parcel(CallId, Parcel),
@@ -152,6 +158,9 @@ pub struct VariableInfo {
     /// Where its first value came from.
     #[serde(default)]
     pub provenance: Provenance,
+    /// Tells it from any other variable that has had its name.
+    #[serde(default)]
+    pub id: Option<crate::VariableId>,
     /// Whether the checkpoint last saved or restored has an earlier variable of its name.
     #[serde(default)]
     pub replaces_saved: bool,

@@ -100,6 +100,7 @@ impl PyInterpreter {
 
     fn variables<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let describe = |variable: &stepwise_graph::Variable| VariableInfo {
+            id: None,
             standbys: Vec::new(),
             provenance: Default::default(),
             replaces_saved: false,

@@ -1,0 +1,68 @@
+"""Gives an evaluation's batches a second time, though their source may be a stream that only reads on."""
+
+from __future__ import annotations
+
+import pickle
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+from stepwise._fit.batches import length_of
+from stepwise._session.step import Feeds
+from stepwise.errors import InvalidRequest
+
+REPLAYED_BYTES = 256 << 20
+"""`sw.evaluate` keeps copies of an iterable's first batches up to this size, in case it must start again."""
+
+
+def refusal() -> InvalidRequest:
+    """For batches that can be gone through only once."""
+    return InvalidRequest(
+        "other steps are changing the workspace, and an iterator's batches cannot be had again: "
+        "pass checkpoint=session.save(), or a list"
+    )
+
+
+class Replay:
+    """A first pass, which may be broken off, and then a whole one."""
+
+    def __init__(self, batches: Iterable[Feeds]) -> None:
+        self._batches = batches
+        self._rest: Iterator[Feeds] | None = None
+        self._drawn: list[tuple[list[Any], bytes]] | None = []
+        """Each batch's keys and a copy of its values. None once they cannot all be kept."""
+        self._bytes = 0
+
+    def __iter__(self) -> Iterator[Feeds]:
+        if self._rest is None:
+            self._rest = iter(self._batches)
+            return map(self._keep, self._rest)
+        return self._afresh() if self._drawn is None else self._replayed(self._drawn, self._rest)
+
+    def _keep(self, batch: Feeds) -> Feeds:
+        if self._drawn is not None:
+            feeds = batch if isinstance(batch, Mapping) else {}
+            try:
+                copy = pickle.dumps(list(feeds.values()), pickle.HIGHEST_PROTOCOL)
+            except (pickle.PicklingError, TypeError, AttributeError):
+                copy = None
+            self._bytes += len(copy or b"")
+            if copy is None or self._bytes > REPLAYED_BYTES:
+                self._drawn = None
+            else:
+                self._drawn.append((list(feeds), copy))
+        return batch
+
+    def _replayed(self, drawn: list[tuple[list[Any], bytes]], rest: Iterator[Feeds]) -> Iterator[Feeds]:
+        for keys, copy in drawn:
+            yield dict(zip(keys, pickle.loads(copy), strict=True))
+        yield from rest
+
+    def _afresh(self) -> Iterator[Feeds]:
+        """Only its length can show that the source has begun again."""
+        if (left := length_of(self._batches)) is None:
+            raise refusal()
+        for batch in self._batches:
+            left -= 1
+            yield batch
+        if left:
+            raise refusal()

@@ -1,0 +1,67 @@
+"""An evaluation makes no variable, and sees each example once on one set of weights, or raises."""
+
+import numpy as np
+import pytest
+
+import stepwise as sw
+from stepwise._evaluate import replay
+from stepwise.metrics import LogLoss
+
+
+def scoring(session):
+    g = sw.Graph()
+    weight = g.variable("weight", (), init=-1.0)
+    session.write(weight, 1.0)
+    return session.compile({"logits": g.input("x", (None,)) * weight, "labels": g.input("labels", (None,))})
+
+
+def loss_at(weight):
+    return pytest.approx(LogLoss()({"logits": weight * np.arange(10.0), "labels": np.ones(10)}))
+
+
+class Stream:
+    """It only reads on, into one buffer, and calls `change` half way."""
+
+    def __init__(self, change):
+        self.indices, self.change, self.x = iter(range(10)), change, np.zeros(1)
+
+    def __iter__(self):
+        for index in self.indices:
+            self.x[0] = index
+            if index == 5:
+                self.change()
+            yield {"x": self.x, "labels": [1.0]}
+
+
+class SizedStream(Stream):
+    def __len__(self):
+        return 10
+
+
+@pytest.mark.parametrize("kind", [Stream, SizedStream])
+def test_a_stream_is_seen_whole_though_the_evaluation_starts_again(session, kind, monkeypatch):
+    score, train = scoring(session), lambda: session.write("weight", 2.0)
+    report = sw.evaluate(score, kind(train), [LogLoss()], in_flight=1)
+    assert report.checkpoint and report.examples == 10 and report["log_loss"] == loss_at(2)
+    monkeypatch.setattr(replay, "REPLAYED_BYTES", 0)
+    with pytest.raises(sw.InvalidRequest, match="cannot be had again"):
+        sw.evaluate(score, kind(train), [LogLoss()], in_flight=1)
+
+
+def test_a_variable_that_is_dropped_stays_gone(session):
+    score = scoring(session)
+    saved = session.save()
+    for _ in "during", "before":
+        with pytest.raises(sw.InvalidRequest, match=r"\['weight'\], which the workspace no longer has"):
+            sw.evaluate(score, Stream(lambda: session.drop("weight")), [LogLoss()], in_flight=1)
+    assert sw.evaluate(score, Stream(int), [LogLoss()], checkpoint=saved)["log_loss"] == loss_at(1)
+    assert not session.variables()
+
+
+def test_one_that_is_made_again_is_not_mixed_with_the_old_one(session):
+    def replace():
+        session.drop("weight")
+        session.read(sw.Graph().variable("weight", (), init=-1.0))
+
+    report = sw.evaluate(scoring(session), Stream(replace), [LogLoss()], in_flight=1)
+    assert report.checkpoint and report["log_loss"] == loss_at(-1)
