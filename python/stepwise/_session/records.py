@@ -198,10 +198,11 @@ class VariableInfo:
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
         """Makes one from the leader's reply."""
+        declared = fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"])
         held = tuple(fields["homes"]), tuple(map(tuple, fields["standbys"]))
         divided = fields["shards"], tuple(fields["first_rows"])
-        began = Provenance.from_wire(fields["provenance"]), fields["replaces_saved"], fields["id"]
-        return cls(fields["name"], np.dtype(fields["dtype"]), tuple(fields["shape"]), *held, *divided, *began)
+        began, replaces = Provenance.from_wire(fields["provenance"]), fields["replaces_saved"]
+        return cls(*declared, *held, *divided, began, _replaces_saved=replaces, _id=fields["id"])
 
 
 @dataclass(frozen=True)
