@@ -158,4 +158,4 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 ## Bugs
 
 [`bugs/`](bugs) has a note on each bug: how it showed, its cause, what was tried, and its test. The notes that say
-**Still open.** are those of [the known issues](../docs/known-issues.md).
+**Still open.** are those of [the known issues](../README.md#known-issues).

@@ -92,7 +92,7 @@ A name in the third column is a rule of `tools/independent/nights/checker.py`.
 | 71 | [A write through `.data` to a meta weight](bugs/torch_write_through_data_to_a_meta_weight.md) |
 | 99 | [Rows that are repacked elsewhere](bugs/rows_repacked_elsewhere_are_trained_again.md) |
 | 113 | [A running loop that the leader forgets](bugs/leader_forgets_a_loop_that_is_running.md) |
-| 8, 18, 22, 26, 37, 39, 41, 42, 45, 58, 76, 82 | [The late and needless errors](../docs/known-issues.md) that the fifth check also lists. Row 37 was met at `5a26c2dc`, and not in the final runs |
+| 8, 18, 22, 26, 37, 39, 41, 42, 45, 58, 76, 82 | [The late and needless errors](../README.md#known-issues) that the fifth check also lists. Row 37 was met at `5a26c2dc`, and not in the final runs |
 | 40 | [The first step after a save needs the store](../docs/promises.md#known-gaps), which is now listed as a limit of the design |
 
 Two known issues fall under no row: [swapped hash counts](bugs/columns_that_swap_hash_counts_are_not_seen.md), and [a weight that is named like state](bugs/untrained_weight_named_like_state_is_not_exported.md).

@@ -1,4 +1,4 @@
-"""Marks the tests that show bugs which are still open. Each has a line in docs/known-issues.md.
+"""Marks the tests that show bugs which are still open. Each has a line in the README.
 
 A test in Rust is marked `#[should_panic(expected = "known issue: NAME")]`, and its last assertion says that.
 """

@@ -1,4 +1,4 @@
-"""The page of known issues, the journal's open bugs and the tests that are expected to fail must agree."""
+"""The README's known issues, the journal's open bugs and the tests that are expected to fail must agree."""
 
 import re
 from pathlib import Path
@@ -7,8 +7,8 @@ ROOT = Path(__file__).parent.parent
 
 
 def listed():
-    page = (ROOT / "docs/known-issues.md").read_text()
-    return set(re.findall(r"\(\.\./journal/bugs/([a-z0-9_]+)\.md\)", page))
+    page = (ROOT / "README.md").read_text().partition("## Known issues")[2]
+    return set(re.findall(r"\(journal/bugs/([a-z0-9_]+)\.md\)", page))
 
 
 def test_the_page_lists_the_bugs_that_the_journal_leaves_open():

@@ -55,6 +55,9 @@ pub trait Machine: Clone + Default + Serialize + DeserializeOwned + Send + Sync 
         stepwise_encoding::FIRST_TAGGED_LOG_VERSION
     }
 
+    /// Drops what can be spared from the state that a stopped group resumes from. One member does it, and gives the result to all.
+    fn shed(&mut self) {}
+
     /// Its `state` and its `record` as they were before the log was tagged, if it had a log then.
     fn compact_layouts() -> Option<Layouts> {
         None

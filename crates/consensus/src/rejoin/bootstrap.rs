@@ -33,7 +33,8 @@ pub(super) async fn found<M: Machine>(node: &Node<M>, discovery: &Discovery, pla
     };
     let format = node.config.format();
     let state = off_thread(move || {
-        let state = old_log.map_or_else(|| Ok(M::default()), |old_log| old_log.state(format))?;
+        let mut state = old_log.map_or_else(|| Ok(M::default()), |old_log| old_log.state(format))?;
+        state.shed();
         encode_state(&state)
     });
     let state = state.await.map_err(|error| node.folder_error(error))?;
