@@ -77,6 +77,7 @@ def test_a_file_as_it_is_really_saved_gives_the_same_rows(tmp_path, contents, op
             "line 2: a quote there is closed only in line 4",
         ),
         ("# Exported on Monday\nuser\titem\nann\tkettle\n", "--skip"),
+        ('a,b,c\n1,"Austin, TX","best kettle\n2,Paris,tv 55"\n', "closed only in line 3"),
         ("Sales\nuser;item\nann;kettle\n", "--skip"),
         ("Sales,\nuser,item\nann,kettle\n", "line 1 has no name for column_2"),
         ("user,item\nann,kettle\nuser,item\n", "line 3, column 'user': 'user' repeats the header"),
@@ -106,6 +107,7 @@ def test_an_unclear_file_is_refused_with_its_cause(tmp_path, contents, why):
             {"a": ['TV 55"', 'say "hi",,\n"ok" \\'], "b": ["C:\\dir", None]},
         ),
         ("", ["--names", "a,b"], {"a": [], "b": []}),
+        ('a, b\n x,   y\n"z, z", "w,  w"\n', [], {"a": [" x", "z, z"], "b": ["  y", "w,  w"]}),
         ("a,b", [], {"a": [], "b": []}),
     ],
 )

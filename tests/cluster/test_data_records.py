@@ -1,5 +1,6 @@
 """The record of the files that were read goes with the weights, and tells copied rows from new ones."""
 
+import contextlib
 import shutil
 import uuid
 
@@ -7,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 from test_data_columns import write
 from test_data_nights import MOST_FILES, ROWS, add, is_even, night, passes
 
@@ -104,7 +106,8 @@ def test_weights_whose_record_is_in_doubt_are_refused_until_the_program_speaks(w
         init = sw.init.warm(second.workspace)
     data = sw.data.parquet(g := sw.Graph(), "train", add(logs, 1, 2), {"id": "int64"}, 10, only_new=True)
     seen = g.variable("seen", MOST_FILES * ROWS, "int64", init or 0)
-    step = session.compile(updates=seen.scatter_add(data.batch()["id"], 1))
+    new = [g.variable("new", ()).add(1)] if case == "file" else []
+    step = session.compile(updates=[seen.scatter_add(data.batch()["id"], 1), new])
     with pytest.raises(sw.StepFailed):
         step.run()
     with pytest.raises(sw.InvalidRequest, match="already_read"):
@@ -249,6 +252,10 @@ USERS = np.random.default_rng(0).integers(2**60, size=20_000)
 DAYS = {
     "features": lambda random: {"user": USERS, "features": list(random.random((20_000, 16), "float32"))},
     "a rare label": lambda random: {"user": USERS, "label": random.random(20_000) < 0.05},
+    "a very rare label": lambda random: {
+        "user": random.permutation(USERS),
+        "label": np.arange(20_000) < 2,
+    },
     "a common label": lambda random: {"user": USERS, "label": random.random(20_000) < 0.5},
     "sorted clicks": lambda random: clicks(random).sort_by([("user", "ascending"), ("item", "ascending")]),
 }
@@ -260,6 +267,27 @@ def test_days_of_the_same_users_are_no_copies(tmp_path, kind):
     with sw.serial() as session:
         for day in range(10):
             assert train_on_tables(session, tmp_path, {day: pa.table(DAYS[kind](random))}).steps == 1
+
+
+def test_a_plain_merge_is_recognized_though_all_its_rows_are_common(tmp_path):
+    random = np.random.default_rng(0)
+    hours = {
+        at: pa.table({it: random.integers(10, size=5000) for it in ("user", "a", "b")}) for at in range(3)
+    }
+    with sw.serial() as session:
+        train_on_tables(session, tmp_path, {2: hours[2]})
+        with pytest.raises(sw.InvalidRequest, match=r"all\.parquet.*compaction"):
+            train_on_tables(session, tmp_path, {"all": pa.concat_tables(hours.values())})
+
+
+@known_issue("days_that_hardly_differ_are_refused_as_copies")
+def test_a_day_that_differs_from_the_last_only_in_a_few_late_rows_is_no_copy(tmp_path):
+    report, days = None, [pa.table({"user": USERS, "label": np.arange(20_000) == it}) for it in (7000, 9000)]
+    with sw.serial() as session:
+        train_on_tables(session, tmp_path, {0: days[0]})
+        with contextlib.suppress(sw.InvalidRequest):
+            report = train_on_tables(session, tmp_path, {1: days[1]})
+    expect_fixed(report is not None, "the second day was refused")
 
 
 def test_fit_waits_out_an_outage_while_it_samples_files(tmp_path):

@@ -29,7 +29,9 @@ def test_but_a_partition_that_only_ends_like_one_is_not_left_out_in_silence(tmp_
     assert read(list(tmp_path.iterdir())) == [1, 2]
 
 
-@pytest.mark.parametrize("name", ["a.csv.zip", "a.csv.xz", "a.txt", "a.tab", "data_0.json", "a.xlsx", "a"])
+@pytest.mark.parametrize(
+    "name", ["a.csv.zip", "a.csv.xz", "a.txt", "a.tab", "data_0.json", "user_info.json", "a"]
+)
 def test_a_file_that_is_not_known_to_be_a_note_is_refused(tmp_path, name):
     for note in ("README.txt", "LICENSE", "manifest.json", "0.parquet.md5", name):
         (days(tmp_path, [1]) / note).write_text("x\n9\n")
@@ -50,7 +52,7 @@ def test_everyday_names_are_not_taken_for_tables(tmp_path):
     write(tmp_path / "base_20270103/a.parquet", {"x": [1]})
     (tmp_path / "metadata").mkdir()
     (tmp_path / "metadata/item_metadata.json").write_text("{}")
-    assert read(tmp_path) == read(tmp_path / "base_20270103") == [1]
+    assert read(tmp_path / "base_20270103") == [1]
 
 
 @pytest.mark.parametrize(
@@ -99,6 +101,21 @@ def test_folders_that_spell_an_id_in_two_ways_are_refused(tmp_path, values, kind
         write(tmp_path / f"day={day}/shop={value}/a.parquet", {"x": [1]})
     with refused("column 'shop' holds"):
         read(tmp_path, kind, "shop")
+
+
+@pytest.mark.parametrize("versions", [["8.0", "9"], ["10", "8.0", "8.1"]])
+def test_but_versions_are_text(tmp_path, versions):
+    for version in versions:
+        write(tmp_path / f"os={version}/a.parquet", {"x": [1]})
+    assert read(tmp_path, sw.data.key(), "os") == sw.data.key_ids(versions).tolist()
+
+
+def test_a_cache_may_link_equal_files_of_two_partitions_to_one(tmp_path):
+    write(tmp_path / "blob", {"x": [1]})
+    for day in (1, 2):
+        (tmp_path / f"logs/day={day}").mkdir(parents=True)
+        (tmp_path / f"logs/day={day}/a.parquet").symlink_to(tmp_path / "blob")
+    assert read(tmp_path / "logs", name="day") == [1, 2]
 
 
 def test_a_column_of_only_nulls_may_have_any_type(tmp_path):

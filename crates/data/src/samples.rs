@@ -3,6 +3,8 @@
 //! A file's *sample* has its *witnesses*, which are hashes of a few rare rows over all of a dataset's columns, and the sum of the hashes
 //! of all its rows over the two leading columns. Neither depends on the order in which a copy has the rows. The top bits of a hash
 //! are those of the leading columns alone, so a search reads the others only where those match.
+//!
+//! Where all rows are common, none is a witness of anything. So a sample also has the file's *run*, a hash of its first rows in order.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
@@ -33,10 +35,15 @@ const FIRST_COLUMN_BITS: u32 = 28;
 /// The top bits of a row's hash that its two leading columns decide.
 const LEADING_BITS: u32 = 48;
 
-/// What is kept of a file's rows: the sum of their hashes, or 0 if they have not all been read, and the witnesses.
+/// A data file's run is sought by the leading columns of this many rows.
+const RUN_START_ROWS: usize = 64;
+/// How many places in a data file are compared with runs in full. Rows that come round in a cycle could begin one anywhere.
+const MOST_RUNS_COMPARED: usize = 64;
+
+/// What is kept of a file's rows: the sum of their hashes, or 0 if they have not all been read, and what `witnesses` gives.
 pub type Sample = (u64, Vec<u64>);
 
-/// The witnesses of each file. One that cannot be decoded has none, and the step that reads it will say why.
+/// Two words for each file's run, and then its witnesses. One that cannot be decoded has none, and the step that reads it will say why.
 pub fn witnesses(
     roots: &Arc<Roots>,
     folder: &str,
@@ -64,9 +71,28 @@ fn rarest_rows(file: &ParquetFile, columns: &[Column]) -> Result<Vec<u64>> {
             *row = (row.0 + counts[&value].ln(), with_column(row.1, at, value));
         }
     }
+    let hashes = Vec::from_iter(rows.iter().map(|row| row.1));
+    let start = &hashes[..hashes.len().min(RUN_START_ROWS)];
+    // Sorting makes stretches of equal rows, in unrelated files too.
+    let changes = start.windows(2).filter(|it| top(it[0], LEADING_BITS) != top(it[1], LEADING_BITS)).count();
+    let run = match 4 * changes >= RUN_START_ROWS && start.len() == RUN_START_ROWS {
+        true => [start.iter().fold(0, |rolling, &hash| rolled(rolling, hash)), whole_run(&hashes)],
+        false => [0; 2],
+    };
     rows.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
     rows.dedup();
-    Ok(rows.into_iter().map(|(_, hash)| hash).take(WITNESSES).collect())
+    Ok(run.into_iter().chain(rows.into_iter().map(|(_, hash)| hash).take(WITNESSES)).collect())
+}
+
+/// A hash of the leading columns of the last `RUN_START_ROWS` rows, since each shifts the earlier ones a bit further out.
+fn rolled(rolling: u64, hash: u64) -> u64 {
+    (rolling << 1).wrapping_add(top(hash, LEADING_BITS))
+}
+
+/// A hash of these rows in order, whose top 16 bits count them.
+fn whole_run(hashes: &[u64]) -> u64 {
+    let hash = hashes.iter().fold(0, |all, it| XxHash3_64::oneshot_with_seed(all, &it.to_le_bytes()));
+    (hashes.len() as u64) << 48 | top(hash, 48)
 }
 
 fn hash_values(file: &ParquetFile, column: &Column, rows: Range<u64>) -> Result<Vec<u64>> {
@@ -120,7 +146,7 @@ pub fn find_copy(
         let held =
             touched.into_iter().filter(|&it| it != at && tally.holds(&search.samples[it], chance)).min();
         together.lock().expect("counting does not panic").add(&tally);
-        Ok((tally.sum, own, held.map(|sample| [at, sample])))
+        Ok((tally.sum, own, held.or(tally.runs.first().copied()).map(|sample| [at, sample])))
     })?;
     // A file's rows may also have been dealt out among several.
     let together = together.lock().expect("counting does not panic");
@@ -128,7 +154,11 @@ pub fn find_copy(
     let dealt = search.samples.iter().enumerate().find_map(|(at, sample)| {
         let is_held = searched.get(at).map_or_else(
             || together.holds(sample, chance),
-            |(_, own, _)| is_proof(&sample.1, |it| together.times(it) == own[&it] + 1, MOST_CHANCE_OF_ONCE),
+            |(_, own, _)| {
+                let is_elsewhere = |it| together.times(it) == own[&it] + 1;
+                sample.1.iter().all(|&it| is_elsewhere(it))
+                    && is_proof(&sample.1, is_elsewhere, MOST_CHANCE_OF_ONCE)
+            },
         );
         let holders = sample.1.iter().filter_map(|it| together.hits.get(it)).flat_map(|hit| hit.files);
         Some([holders.filter(|&file| is_held && file != at).min()?, at])
@@ -145,16 +175,24 @@ struct Search {
     /// The top bits of the witnesses, for their first column and for their leading ones.
     firsts: HashSet<u64>,
     leads: HashSet<u64>,
+    /// By how they start, the runs and their samples.
+    runs: HashMap<u64, Vec<(u64, usize)>>,
 }
 
 impl Search {
-    fn new(samples: Vec<Sample>) -> Self {
+    fn new(mut samples: Vec<Sample>) -> Self {
+        let mut runs = HashMap::<u64, Vec<_>>::new();
+        for (at, (_, words)) in samples.iter_mut().enumerate() {
+            if let [start, whole @ (1..)] = Vec::from_iter(words.drain(..words.len().min(2)))[..] {
+                runs.entry(start).or_default().push((whole, at));
+            }
+        }
         let mut owners = HashMap::<u64, Vec<usize>>::new();
         for (at, (_, witnesses)) in samples.iter().enumerate() {
             witnesses.iter().for_each(|&witness| owners.entry(witness).or_default().push(at));
         }
         let tops = |bits| owners.keys().map(|&hash| top(hash, bits)).collect();
-        Self { firsts: tops(FIRST_COLUMN_BITS), leads: tops(LEADING_BITS), samples, owners }
+        Self { firsts: tops(FIRST_COLUMN_BITS), leads: tops(LEADING_BITS), samples, owners, runs }
     }
 
     fn tally(&self, file: &ParquetFile, index: usize, columns: &[Column]) -> Result<Tally> {
@@ -165,7 +203,7 @@ impl Search {
             }
             Ok(())
         };
-        let mut tally = Tally::default();
+        let (mut tally, mut rolling, mut starts) = (Tally::default(), 0, Vec::new());
         for start in (0..file.rows).step_by(SEARCHED_ROWS as usize) {
             let mut hashes = vec![0; SEARCHED_ROWS.min(file.rows - start) as usize];
             take_in(&mut hashes, start, 0..2)?;
@@ -173,8 +211,12 @@ impl Search {
             for (row, &hash) in hashes.iter().enumerate() {
                 tally.sum = tally.sum.wrapping_add(hash);
                 tally.count(hash, 1);
+                rolling = rolled(rolling, hash);
+                if let Some(runs) = self.runs.get(&rolling).filter(|_| starts.len() < MOST_RUNS_COMPARED) {
+                    starts.push(((start + row as u64 + 1).saturating_sub(RUN_START_ROWS as u64), runs));
+                }
                 if self.firsts.contains(&top(hash, FIRST_COLUMN_BITS)) {
-                    tally.firsts.insert(top(hash, FIRST_COLUMN_BITS));
+                    *tally.firsts.entry(top(hash, FIRST_COLUMN_BITS)).or_default() += 1;
                     suspects.extend(self.leads.contains(&top(hash, LEADING_BITS)).then_some(row));
                 }
             }
@@ -184,6 +226,14 @@ impl Search {
             {
                 tally.note(hash, Hit { times: 1, files: [index; 2] });
             }
+        }
+        for (start, runs) in starts.into_iter().filter(|(_, runs)| runs.iter().any(|it| it.1 != index)) {
+            let mut hashes = vec![0; CANDIDATE_ROWS.min(file.rows - start) as usize];
+            take_in(&mut hashes, start, 0..columns.len())?;
+            let lengths: HashSet<_> = runs.iter().map(|it| top(it.0, 16) as usize).collect();
+            let here: HashSet<_> =
+                lengths.into_iter().filter_map(|it| hashes.get(..it)).map(whole_run).collect();
+            tally.runs.extend(runs.iter().filter(|it| it.1 != index && here.contains(&it.0)).map(|it| it.1));
         }
         Ok(tally)
     }
@@ -201,8 +251,10 @@ struct Hit {
 struct Tally {
     sum: u64,
     hits: HashMap<u64, Hit>,
-    /// The values of witnesses that the first column has had.
-    firsts: HashSet<u64>,
+    /// The samples whose runs it has.
+    runs: Vec<usize>,
+    /// How often the first column has had each witness's value.
+    firsts: HashMap<u64, u64>,
     /// How often each of the least hashes has been seen. They are a uniform sample of the distinct rows.
     least: BTreeMap<u64, u64>,
 }
@@ -225,7 +277,7 @@ impl Tally {
 
     fn add(&mut self, other: &Self) {
         self.sum = self.sum.wrapping_add(other.sum);
-        self.firsts.extend(&other.firsts);
+        other.firsts.iter().for_each(|(&value, times)| *self.firsts.entry(value).or_default() += times);
         other.hits.iter().for_each(|(&witness, &hit)| self.note(witness, hit));
         other.least.iter().for_each(|(&hash, &times)| self.count(hash, times));
     }
@@ -241,13 +293,20 @@ impl Tally {
     }
 
     fn holds(&self, (sum, witnesses): &Sample, chance_of_once: f64) -> bool {
-        // A copy may lack rows, but changes none. If an id is here with other values, ids come back, and so may whole rows.
-        let is_changed = |&it: &u64| self.times(it) == 0 && self.firsts.contains(&top(it, FIRST_COLUMN_BITS));
-        let chance = if witnesses.iter().any(is_changed) { MOST_CHANCE_OF_ONCE } else { chance_of_once };
-        // A row that repeats is evidence if every row is here just as often, as the sum shows, or if all were copied several times.
         let mut times = Vec::from_iter(witnesses.iter().map(|&it| self.times(it)));
         times.sort_unstable();
         let copies = times.get(times.len() / 2).map_or(1, |&median| median.max(1));
+        // A copy may lack rows, but changes none. If an id is here with other values, ids come back, and so may whole rows.
+        let rows_of_id = |it| self.firsts.get(&top(it, FIRST_COLUMN_BITS)).copied().unwrap_or(0);
+        let is_changed = witnesses.iter().any(|&it| self.times(it) == 0 && rows_of_id(it) > 0);
+        // Where an id has only one row, that cannot be another of its rows.
+        if is_changed
+            && 2 * witnesses.iter().filter(|&&it| rows_of_id(it) == copies).count() > witnesses.len()
+        {
+            return false;
+        }
+        let chance = if is_changed { MOST_CHANCE_OF_ONCE } else { chance_of_once };
+        // A row that repeats is evidence if every row is here just as often, as the sum shows, or if all were copied several times.
         is_proof(witnesses, |it| self.times(it) == 1 || (self.times(it) > 1 && *sum == self.sum), chance)
             || is_proof(witnesses, |it| self.times(it) == copies, MOST_CHANCE_OF_ONCE)
     }

@@ -108,11 +108,12 @@ class Source:
             return line
 
         lines: Iterable[str] = map(noted, self._lines())
+        if self._is_spaced or options.escape:
+            lines = _standard(lines, self.delimiter, self._is_spaced, options.escape, self._has_quotes)
         reader = csv.reader(
-            _with_doubled_quotes(lines, options.escape, self.delimiter) if options.escape else lines,
+            lines,
             delimiter=self.delimiter,
             quoting=csv.QUOTE_MINIMAL if self._has_quotes else csv.QUOTE_NONE,
-            skipinitialspace=self._is_spaced,
             strict=True,
         )
         try:
@@ -136,7 +137,13 @@ class Source:
 
     def _refuse_swallowed(self, lines: list[str], last: int) -> None:
         """Refuses a row of several lines if those at its ends are whole rows by themselves."""
-        if all(it.count(self.delimiter) + 1 == len(self.names) for it in (lines[0], lines[-1])):
+        sign = re.escape(self.delimiter)
+        quoted = re.compile(rf'(?<![^{sign} ])"([^"]|"")*+"(?![^{sign}\r\n])')
+        counts = (
+            (it.count(self.delimiter), quoted.sub("", it).count(self.delimiter))
+            for it in (lines[0], lines[-1])
+        )
+        if all(len(self.names) - 1 in it for it in counts):
             raise Unclear(
                 f"{self.path}, line {last - len(lines) + 1}: a quote there is closed only in line {last}, "
                 "and both are whole rows too. If quotes are plain text in this file, pass --no-quotes. If a "
@@ -219,15 +226,25 @@ def _without_empties(values: pa.Array) -> pa.Array:
     return pc.if_else(pc.equal(values, ""), None, values)
 
 
-def _with_doubled_quotes(lines: Iterable[str], escape: str, delimiter: str) -> Iterator[str]:
-    """Rewrites Spark's quoting as the standard's. Its escape is text outside quotes, unlike Python's."""
-    sign, is_open = re.escape(escape), False
-    quoted = re.compile(rf'(?<![^{re.escape(delimiter)}])"((?:[^"{sign}]|{sign}.|"")*+)("?)', re.DOTALL)
+def _standard(
+    lines: Iterable[str], delimiter: str, is_spaced: bool, escape: str | None, has_quotes: bool
+) -> Iterator[str]:
+    """Takes one space from after each delimiter, and doubles the quotes that Spark has escaped.
 
-    def doubled(value: re.Match[str]) -> str:
+    Python's own options would take all the spaces, and the escapes outside quotes too.
+    """
+    parting, sign, is_open = re.escape(delimiter), re.escape(escape or ""), False
+    inside = f'[^"{sign}]|{sign}.|""' if escape else '[^"]|""'
+    quoted = f'(?:"((?:{inside})*+)("?)){"?" if has_quotes else "{0}"}'
+    start = re.compile(f"(?:({parting}){' ?' * is_spaced}|^){quoted}", re.DOTALL)
+
+    def rewritten(field: re.Match[str]) -> str:
         nonlocal is_open
-        is_open = not value[2]
-        return '"' + re.sub(f'{sign}(["{sign}])', lambda it: it[1].replace('"', '""'), value[1]) + value[2]
+        before, value, closing = field[1] or "", field[2], field[3]
+        is_open = closing == ""
+        if escape and value:
+            value = re.sub(f'{sign}(["{sign}])', lambda it: it[1].replace('"', '""'), value)
+        return before if value is None else f'{before}"{value}{closing}'
 
     for line in lines:
-        yield quoted.sub(doubled, '"' + line)[1:] if is_open else quoted.sub(doubled, line)
+        yield start.sub(rewritten, '"' + line)[1:] if is_open else start.sub(rewritten, line)

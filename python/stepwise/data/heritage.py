@@ -72,7 +72,7 @@ def _brought(origin: Origin, name: str, model: Model, held: Held) -> set[str]:
 def _without_origin(session: Session, name: str, model: Model, held: Held) -> Heritage:
     """For weights that were made before the dataset, from a source with none of its name or from a file."""
     began, renamed = {held.get(it) for it in model.trained}, list[State]()
-    if began and all(it and it.workspace is None for it in began):
+    if any(it and it.workspace is None for it in began):
         return Heritage(is_unknown=True)
     for source in filter(None, began - {held.get(f"{name}/position")}):
         renamed += (copies := _copies(session, tag_of(source), held))

@@ -27,7 +27,7 @@ _SAMPLE_WORDS_BY_OLD_FORMAT, _OLD_HEADER = {1: 0, 2: 16}, 8
 """Release 0.3 wrote these, in pages of one size. Its samples cannot be compared with today's."""
 
 Sample = tuple[int, ...]
-"""The sum of the hashes of a file's rows or else 0, and then the hashes of its rarest."""
+"""The sum of the hashes of a file's rows or else 0, and then hashes of its first and its rarest."""
 
 
 def hash_of(value: Any) -> int:

@@ -77,9 +77,12 @@ def _without_aliases(folder: str, files: set[str]) -> set[str]:
     """One path for each file that links give several: its own, or else that with the most partitions."""
     paths, real_folder = collections.defaultdict(list), os.path.realpath(folder or "/").rstrip("/")
     for path in sorted(files):
-        paths[os.path.realpath(path)].append(path)
+        # A cache may link equal files of different partitions to one. Their rows differ by those.
+        partitions = [it for it in os.path.realpath(posixpath.dirname(path)).split("/") if "=" in it]
+        real = os.path.realpath(path)
+        paths[real, tuple(partitions if "=" not in real else ())].append(path)
     chosen = set()
-    for real, aliases in paths.items():
+    for (real, _), aliases in paths.items():
         own = folder + real.removeprefix(real_folder)
         best = own if own in aliases else max(aliases, key=lambda it: it.count("="))
         for other in () if best == own else aliases:

@@ -126,7 +126,7 @@ def carry(session: Session, built: BuiltStep) -> BuiltStep:
         *filed.intersection(missing),
         *(it for it, at in arrival.held.items() if at and not at.workspace),
     }
-    for name in watched if filed.issuperset(it for it in graph.variables if _is_weight(graph, it)) else ():
+    for name in watched if filed.intersection(weights, built.native.updated_variables()) else ():
         arrival.note_file(name)
     return dataclasses.replace(built, native=built.native.with_sources(changed)) if changed else built
 
@@ -207,7 +207,7 @@ class _Arrival:
         return is_whole
 
     def note_file(self, name: str) -> None:
-        """The model comes from a file, which does not say what it has been trained on."""
+        """Weights come from a file, which does not say what they have been trained on."""
         if f"{name}/position" not in self.held:
             self._set(name, Origin(record=Record.UNKNOWN))
 

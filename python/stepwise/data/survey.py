@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import collections
 import json
 import os
 import re
 from collections.abc import Mapping
+from decimal import Decimal
 from typing import Any, NamedTuple
 
 from stepwise import _core
@@ -15,7 +17,8 @@ from stepwise.data.listing import BadFiles
 
 _NOTE = re.compile(
     r"(^|/)(readme|licen[sc]e|copying|notice|notes|changelog|citation|success|version|\w*sums)(\.(txt|json|cff))?$"
-    r"|(manifest|schema|metadata|_info|config)(\.(txt|json|xml))?$|(^|/)(thumbs\.db|desktop\.ini|events\.out\.tfevents\..*)$"
+    r"|(manifest|(^|/)(schema|metadata|dataset_infos?|config))(\.(txt|json|xml))?$"
+    r"|(^|/)(thumbs\.db|desktop\.ini|events\.out\.tfevents\..*)$"
     r"|\.(md|rst|pdf|html|png|jpe?g|svg|py|ipynb|sh|sql|ya?ml|toml|avsc|crc|md5|sha\d+|sig|asc|done|lock|safetensors)$",
     re.IGNORECASE,
 )
@@ -180,14 +183,23 @@ def _check_spellings(source: str, at: int, files: dict[str, Any]) -> None:
 def _settle_spelling(source: str, column: Column, at: int, files: dict[str, Any]) -> Meaning | None:
     """A folder's name has no type, so `10.0` and `True` are text there, and not the ids `10` and `true`."""
     spellings = {"10": "the program, which has ids='integer'"} if column.ids else {}
+    by_id, by_parent, has_text = collections.defaultdict(set), collections.defaultdict(set), False
     for place, file in files.items():
         kind, _, _, value = file["columns"][at]
-        if kind == "number":
-            spellings.setdefault("10", place)
-        elif value and _WHOLE_FLOAT.fullmatch(value):
-            spellings.setdefault("10.0", place)
-        elif value and value.lower() in ("true", "false"):
-            spellings.setdefault("true" if value.islower() else "TRUE" if value.isupper() else "True", place)
+        if kind == "number" or _WHOLE_FLOAT.fullmatch(value or ""):
+            spelling, meant = "10" if kind == "number" else "10.0", value and Decimal(value)
+        elif (meant := (value or "").lower()) in ("true", "false"):
+            spelling = "true" if value.islower() else "TRUE" if value.isupper() else "True"
+        else:
+            has_text |= bool(re.fullmatch(r"\d+(\.\d+)+", meant))
+            continue
+        spellings.setdefault(spelling, place)
+        by_id[meant].add(spelling)
+        by_parent[place.lower().rpartition(f"/{source.lower()}=")[0]].add(spelling)
+    # Versions such as 8.0, 8.1 and 9 are text. A writer that makes floats of ids does so to all at once.
+    has_text |= any(len(it) > 1 for it in by_parent.values())
+    if has_text and all(len(it) == 1 for it in by_id.values()):
+        return None
     if len(spellings) > 1:
         raise BadFiles(mismatch(source, "spelling", *list(spellings.items())[:2]))
     return next((Meaning(it, False) for it in spellings), None)
