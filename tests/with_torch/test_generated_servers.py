@@ -107,3 +107,28 @@ def test_new_takes_names_with_their_prefix():
             model = sw.torch.load(nn.Linear(2, 1), torch.ones(2, 2), sw.Graph(), prefix="a/", init=init)
             assert (model.state_dict(session)["bias"] == 5) == (session is monday)
             session.save()
+
+
+class Shifted(nn.EmbeddingBag):
+    def forward(self, ids):
+        return (
+            super().forward(ids)
+            + F.embedding(ids[:, 0], self.weight)
+            + self.weight[ids[:, 1]]
+            + self.weight.new_ones(2)
+        )
+
+
+@pytest.mark.parametrize("backend", ["eager", "aot_eager", "inductor"])
+def test_a_server_may_be_compiled_and_make_tensors_like_its_table(backend):
+    module, g, keys = Shifted(32, 2, padding_idx=0), sw.Graph(), KEYS.reshape(4, 3)
+    model, session = (
+        sw.torch.load(module, torch.ones(2, 3).long(), g, keyed={"weight": sw.Keyed()}),
+        sw.serial(),
+    )
+    rows = model(g.constant(keys))
+    expected = sw.fit(session.compile(rows, sw.optim.SGD(0).minimize(rows.sum())), 2).last.value
+    server = sw.torch.load_weights(module, model.state_dict(session))
+    for it in server, torch.compile(server, backend=backend):
+        for count in 4, 3, 2:
+            np.testing.assert_allclose(it(torch.tensor(keys[:count])), expected[:count], atol=1e-5)

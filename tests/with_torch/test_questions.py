@@ -403,10 +403,11 @@ def test_one_that_every_call_makes_may_be_caught_to_be_logged_or_explained(handl
 
 
 def test_a_caught_check_that_every_call_makes_fails_the_step():
-    model = sw.torch.load(Function(functools.partial(falling_back, check_tensor, None)), EXAMPLE, sw.Graph())
-    run(model(torch.ones(5, 4)))
+    module, g = Function(functools.partial(falling_back, check_tensor, None)), sw.Graph()
+    y = sw.torch.load(module, EXAMPLE, g)(g.input("x", (5, 4)))
+    run(y, {"x": torch.ones(5, 4)})
     with pytest.raises(sw.Error, match="the module's check"):
-        run(model(torch.full((5, 4), 200.0)))
+        run(y, {"x": torch.full((5, 4), 200.0)})
 
 
 def branch_on_an_item(_, h):

@@ -80,3 +80,19 @@ def test_no_large_gate_or_offset_hides_what_one_row_changes(shape, function):
     step.run({"ids": np.arange(2)})
     with pytest.raises(sw.StepFailed, match="lengths"):
         step.run({"ids": np.arange(1)})
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda table, ids: table(ids + 39_000),
+        lambda table, ids: table(ids) + table.weight.view(40_000, 4)[-1],
+    ],
+)
+def test_a_module_that_has_no_miniature_is_compared_whole(monkeypatch, use):
+    monkeypatch.setattr("stepwise.torch._verify.stand_ins._MOST_UNFOLDED", 1000)
+    monkeypatch.setitem(LOOKUPS, "sized", lambda table, ids: use(table, ids) + table.weight.mean())
+    ids, case = torch.arange(16).view(8, 2), (40_000, "meta", "sized", "nothing")
+    sw.torch.load(Scaled(*case, writes=False), ids, sw.Graph())
+    with pytest.raises(sw.torch.UnsupportedModel, match="differs"):
+        sw.torch.load(Scaled(*case, writes=True), ids, sw.Graph())

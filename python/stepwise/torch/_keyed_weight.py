@@ -14,6 +14,24 @@ aten = torch.ops.aten
 _BAGS = (aten._embedding_bag.default, aten._embedding_bag_forward_only.default)
 _COPIES = (aten.detach, aten.alias, aten.clone, aten._to_copy)
 _VIEWS = (aten.view, aten.expand, aten.slice)
+_BLANKS: tuple[Any, ...] = (
+    aten.new_zeros,
+    aten.new_ones,
+    aten.new_full,
+    aten.new_empty,
+    aten.new_empty_strided,
+)
+_BLANKS += (aten.zeros_like, aten.ones_like, aten.full_like, aten.empty_like)
+
+
+@torch.library.custom_op("stepwise_serving::slots", mutates_args=())
+def _slots(held: torch.Tensor, keys: torch.Tensor) -> torch.Tensor:
+    """The row of each key. It is an operation, so that `torch.compile` does not trace into NumPy."""
+    slots = key_slots(held.cpu().numpy(), keys.cpu().numpy())
+    return torch.tensor(np.where(slots < 0, held.numel(), slots), device=keys.device)
+
+
+_slots.register_fake(lambda held, keys: keys.new_empty(keys.shape, dtype=torch.int64))
 
 
 class KeyedWeight(torch.Tensor):
@@ -21,12 +39,12 @@ class KeyedWeight(torch.Tensor):
 
     rows: torch.Tensor
     """The table, and then a row of zeroes for absent keys and one for a bag's padding."""
-    keys: np.ndarray
+    keys: torch.Tensor
 
     __torch_function__ = torch._C._disabled_torch_function_impl
 
     @staticmethod
-    def __new__(cls: type, rows: torch.Tensor, keys: np.ndarray, shape: torch.Size) -> KeyedWeight:
+    def __new__(cls: type, rows: torch.Tensor, keys: torch.Tensor, shape: torch.Size) -> KeyedWeight:
         # A view of an ordinary tensor must be one too.
         with torch.inference_mode(False):
             self = torch.Tensor._make_wrapper_subclass(cls, shape, dtype=rows.dtype, device=rows.device)
@@ -34,14 +52,14 @@ class KeyedWeight(torch.Tensor):
         return self
 
     def __repr__(self, **_: Any) -> str:
-        return f"KeyedWeight(capacity={self.keys.size}, width={self.shape[1]})"
+        return f"KeyedWeight(capacity={self.keys.numel()}, width={self.shape[1]})"
 
-    def __tensor_flatten__(self) -> tuple[list[str], np.ndarray]:
-        return ["rows"], self.keys
+    def __tensor_flatten__(self) -> tuple[list[str], None]:
+        return ["rows", "keys"], None
 
     @staticmethod
-    def __tensor_unflatten__(inner: dict[str, Any], keys: np.ndarray, shape: Any, _: Any) -> KeyedWeight:
-        return KeyedWeight(inner["rows"], keys, shape)
+    def __tensor_unflatten__(inner: dict[str, Any], _: None, shape: Any, _strides: Any) -> KeyedWeight:
+        return KeyedWeight(inner["rows"], inner["keys"], shape)
 
     def share_memory_(self) -> KeyedWeight:
         self.rows.share_memory_()
@@ -59,6 +77,8 @@ class KeyedWeight(torch.Tensor):
                 return table.rows[table._slots(rest[0][0])]
             if op in _BAGS:
                 return table._pooled(op, rest[0], rest[1:7], *rest[7:])
+            if op.overloadpacket in _BLANKS:
+                return op(table.rows[:1].expand(table.shape), *rest, **kwargs)
             if op.overloadpacket in _COPIES:
                 return cls(op(table.rows, *rest, **kwargs), table.keys, table.shape)
             if op.overloadpacket in _VIEWS:
@@ -71,8 +91,7 @@ class KeyedWeight(torch.Tensor):
         return result
 
     def _slots(self, keys: torch.Tensor) -> torch.Tensor:
-        slots = key_slots(self.keys, keys.cpu().numpy())
-        return torch.as_tensor(np.where(slots < 0, self.keys.size, slots), device=keys.device)
+        return _slots(self.keys, keys)
 
     def _pooled(self, op: Any, keys: torch.Tensor, options: list[Any], padding: int = -1) -> Any:
         if padding < 0:

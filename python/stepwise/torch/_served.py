@@ -70,7 +70,9 @@ def load_weights(module: M, weights: Mapping[str, Any], *, prefix: str = "") -> 
                 tensor.copy_(value)
                 continue
             rows = torch.cat([value, value.new_zeros(2, value.shape[1])]).to(tensor.device, tensor.dtype)
-            table = torch.nn.Parameter(KeyedWeight(rows, keys, tensor.shape), requires_grad=False)
+            table = torch.nn.Parameter(
+                KeyedWeight(rows, torch.from_numpy(keys), tensor.shape), requires_grad=False
+            )
             for owner, _, attribute in (it.rpartition(".") for it in places):
                 setattr(module.get_submodule(owner), attribute, table)
             if not isinstance(tensor, KeyedWeight):
