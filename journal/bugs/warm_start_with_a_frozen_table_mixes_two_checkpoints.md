@@ -6,6 +6,6 @@
 
 **Cause.** Only trainable variables fixed the checkpoint, and a name was resolved at each compile.
 
-**Fix.** Every variable that is not another's state fixes it. If a name stands for another checkpoint, and this session did not see it move, the compile is refused.
+**Fix.** Every variable that is not another's state fixes it. If a name stands for another checkpoint, and this graph did not see it move, a whole model is refused, and a single variable takes what it asks for.
 
 **Test.** `test_a_model_starts_from_one_checkpoint_whichever_part_comes_first`, and the next, in `tests/cluster/test_table_kinds.py`.

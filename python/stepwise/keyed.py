@@ -108,8 +108,10 @@ class KeyedEmbedding:
         self._used = self._part("used", (self.capacity,), "int32")
         self._sightings = self._part("sightings", (self._buckets, _SIGHTING_WORDS), "int32")
         self._step, *self._counts = (self._part(it, (), "int64") for it in ("step", *KeyCounts._fields))
-        self._reused = self._part("reused", (), "int64")
-        for record in (self._used, self._sightings, self._step, self._reused, *self._counts):
+        self._taken = self._part("taken", (2,), "int64")
+        """How many rows have been reset for new keys: in all, and of those that had a key before."""
+        graph._warm_starts.counts_for[self._taken.name] = name
+        for record in (self._used, self._sightings, self._step, self._taken, *self._counts):
             record._used_as("State")
         graph._warm_starts.attached[self.keys.name] = True
         graph._gradient_nodes[self.weight] = []
@@ -173,7 +175,7 @@ class KeyedEmbedding:
         return dataclasses.replace(init, rest=None if is_file else REPEAT), fresh
 
     def _part(self, name: str, shape: tuple[int, ...], dtype: str, init: float = 0) -> sw.Variable:
-        shards = min(self.weight.shards, shape[0]) if shape else 1
+        shards = min(self.weight.shards, shape[0]) if math.prod(shape) >= WAYS else 1
         with self.graph.place(near=self.weight):
             return self.graph.variable(
                 f"{self.name}/{name}", shape, dtype, init, shards, False, self.weight.copies

@@ -186,8 +186,50 @@ def test_new_may_name_state_and_must_name_something(nights):
     old, new = nights
     compiled(old, None).run()
     old.save()
-    with pytest.raises(sw.GraphError, match=r"new= has \['v'\]"):
-        compiled(new, sw.init.warm(old.workspace, new="v"))
-    compiled(new, sw.init.warm(old.workspace, new="*/momentum"))
+    with pytest.warns(UserWarning, match=r"new= has \['v'\]"):
+        compiled(new, sw.init.warm(old.workspace, new=["v", "*/momentum"]))
     assert (new.read("w"), new.read("w/momentum")) == (1, 0)
     assert sw.init.warm("any", new="prefix/w")("w", 7, "prefix/w") == 7
+
+
+def test_a_table_with_no_count_of_resets_goes_on_though_its_source_has_gone(nights):
+    old, new = nights
+    train(old, True)
+    old.save()
+    train(new, True, warm := sw.init.from_checkpoint(old.workspace))
+    new.drop("t/taken")
+    old.drop_workspace()
+    train(new, True, warm)
+    assert new.read("t/step") == 3
+
+
+def test_one_variable_that_starts_again_from_a_name_takes_what_that_is_now(nights):
+    def pair():
+        g, init = sw.Graph(), sw.init.from_checkpoint(old.workspace, "w", "best")
+        return new.compile([g.variable(name, (), init=init) for name in ("student", "teacher")]).run().value
+
+    old, new = nights
+    for value in 1, 2:
+        old.write(sw.Graph().variable("w", ()), value)
+        old.keep(old.save(keep=f"after-{value}"), "best", replace=True)
+        assert pair() == [1, value]
+        new.drop("teacher")
+
+
+def test_remainders_for_some_rows_or_other_tables_do_not_keep_a_table_from_growing(nights):
+    old, new = nights
+    look_up(old, 7, ids=abs)
+    look_up(old, np.arange(8) + 3, ids=abs)
+    old.save()
+    look_up(new, 7, sw.init.warm(old.workspace, moved={"t": "append"}), shape=(25, 2), ids=abs)
+    new.grow("t", 2)
+    look_up(new, 7, shape=(50, 2), ids=abs)
+    with pytest.raises(sw.GraphError, match="its rows are for x % 7"):
+        look_up(new, 8, shape=(50, 2), ids=abs)
+
+
+def test_a_table_by_key_is_no_source_for_one_that_is_scaled_before_its_lookup(nights):
+    train(old := nights[0], True)
+    old.save()
+    with pytest.raises(sw.GraphError, match="starts from a table by key"):
+        look_up(nights[1], 16, sw.init.warm(old.workspace), (16, 2), table=lambda it: it * 2)

@@ -99,6 +99,15 @@ def test_a_new_key_gets_no_state_that_a_later_step_kept_for_an_old_one(session, 
     assert not run(first, NEW).any()
 
 
+def test_state_that_is_dropped_begins_afresh_with_its_count(session):
+    for number, momentum in enumerate([0.9, 0, 0.9]):
+        table, _, loss = model(evict_idle=0)
+        run(session.compile(updates=sw.optim.SGD(0.1, momentum).minimize(loss)), OLD + 8 * number)
+        if not momentum:
+            session.drop("items/momentum")
+    assert table.counts(session).evicted == 16
+
+
 def test_programs_with_and_without_a_delay_take_turns(session):
     for number, delay in enumerate([1, 0, 1]):
         table, _, loss = model(evict_idle=0)

@@ -182,7 +182,8 @@ impl PyGraph {
             {
                 let is_bare = !is_named(&self.graph.node(node.inputs[0].node).op, "hash");
                 let (hashed, is_of_named) = recipe(&self.graph, node.inputs[0], &names);
-                if is_of_named || !is_bare {
+                // Of several sizes, most are other tables'.
+                if !is_bare || is_of_named && modulus.len() == 1 {
                     moduli.extend(modulus.values::<i64>().iter().map(|&it| (it, hashed.clone(), is_bare)));
                 }
             }

@@ -30,7 +30,7 @@ if TYPE_CHECKING:
 RECORD = "/hashed"
 _MOST_HASHES = 16
 """A record has a row of three numbers for each way of hashing. Those beyond so many are not compared."""
-_UNUSED, _COLUMN, _OPERATION, _REMAINDER = range(4)
+_UNUSED, _COLUMN, _OPERATION, _REMAINDER, _FIXED = range(5)
 
 
 class Hash(NamedTuple):
@@ -45,9 +45,15 @@ class Hash(NamedTuple):
         column = f"sw.data.hashed({self.buckets}, reserve={self.reserve})"
         return column if self.is_column else f"{'x' if self.is_bare else 'sw.hash(x)'} % {self.buckets}"
 
-    @property
-    def kind(self) -> int:
-        return _COLUMN if self.is_column else _REMAINDER if self.is_bare else _OPERATION
+    def is_fixed(self, rows: int) -> bool:
+        """Whether it is a remainder for only some rows, as of an hour. It stays as it is when they grow."""
+        return self.is_bare and self.buckets != rows
+
+    def entry(self, rows: int) -> list[int]:
+        if self.is_fixed(rows):
+            return [_FIXED, self.buckets, 0]
+        kind = _COLUMN if self.is_column else _REMAINDER if self.is_bare else _OPERATION
+        return [kind, rows - self.buckets, self.reserve]
 
 
 class _Record(NamedTuple):
@@ -89,14 +95,17 @@ def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Ha
 
 def _encode(hashes: list[Hash], rows: int) -> np.ndarray:
     """It counts the rows that no id is hashed to, which stay none when the table's rows are repeated."""
-    record = [[it.kind, rows - it.buckets, it.reserve] for it in hashes]
+    record = [it.entry(rows) for it in hashes]
     return np.array(record + [[_UNUSED, 0, 0]] * (_MOST_HASHES - len(record)), np.int64)
 
 
 def hashes_in(record: np.ndarray, rows: int) -> list[Hash]:
     """Given the value of `NAME/hashed`, and the table's rows."""
     used = (it for it in record.tolist() if it[0] != _UNUSED)
-    return [Hash(rows - spare, reserve, kind == _COLUMN, kind == _REMAINDER) for kind, spare, reserve in used]
+    return [
+        Hash(count if kind == _FIXED else rows - count, reserve, kind == _COLUMN, kind >= _REMAINDER)
+        for kind, count, reserve in used
+    ]
 
 
 def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:

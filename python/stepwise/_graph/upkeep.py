@@ -95,7 +95,7 @@ class Upkeep(Implied):
     def _make(self, changes: list[tuple[Variable, Change]], state: list[Variable]) -> list[Any]:
         table, made = self.table, [change for _, change in changes]
         effects, gained = self._admit(keys, made, state) if (keys := self._trained_keys(made)) else ([], None)
-        before = sw.stack([table._counts[0], table._reused])
+        before = sw.identity(table._taken)
         for variable in state:
             own = [change for it, change in changes if it is variable]
             if own or gained is not None:
@@ -147,6 +147,7 @@ class Upkeep(Implied):
             rule, [absent, times, homes, table.keys[homes], used, sightings, table._step]
         )
         counts = [sw.size(it, 0) for it in (taken, evicted, refused, reused)]
+        gained = sw.stack([counts[0], counts[-1]])
         with setting(conditions.current, _any_of([each for it in lookups for each in it.conditions], None)):
             tick = table._step.add(1)
         return [
@@ -154,9 +155,10 @@ class Upkeep(Implied):
             table.keys.scatter_assign(changed, keys),
             *([] if table.admit_after == 1 else [table._sightings.scatter_assign(homes, sightings)]),
             *(table._used.scatter_assign(ids, sw.where(ids < 0, now, now)) for ids in (*trained, taken)),
-            *(it.add(count) for it, count in zip([*table._counts, table._reused], counts, strict=True)),
+            *(it.add(count) for it, count in zip(table._counts, counts[:-1], strict=True)),
+            table._taken.add(gained),
             *(it.scatter_assign(taken, table._fresh_rows(it, counts[0])) for it in (table.weight, *state)),
-        ], sw.stack([counts[0], counts[-1]])
+        ], gained
 
     def _idle(self, slots: Tensor, now: Tensor) -> Tensor:
         """Those of these slots whose keys could be evicted. Stamps wrap around, as in the kernel."""
@@ -168,10 +170,11 @@ class Upkeep(Implied):
     ) -> list[Any]:
         """Keeps `STATE/resets`, and checks it if the step makes these `changes` to the state."""
         graph = variable.graph
-        with graph.place(near=self.table._reused):
+        with graph.place(near=self.table._taken):
             record = graph.variable(f"{variable.name}/resets", 2, "int64", -1, 1, False, variable.copies)
             counted = sw.identity(record._used_as("State"))
             counted = sw.where((counted < 0) | delays.is_empty_stage(variable), before, counted)
+        graph._warm_starts.counts_for[record.name] = variable.name
         effects: list[Any] = [record.assign(counted + gained)]
         if changes:
             # Only a dense update reaches a row that has never had a key.

@@ -6,6 +6,7 @@ Only then is it known what state an optimizer has added, and which tables are lo
 from __future__ import annotations
 
 import dataclasses
+import warnings
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -14,7 +15,7 @@ from stepwise import _core
 from stepwise._graph import delays, dtypes
 from stepwise._graph.hashed_tables import RECORD, hashes_of
 from stepwise._graph.nodes import encode
-from stepwise._graph.origin import graph_error
+from stepwise._graph.origin import graph_error, user_line
 from stepwise.init import REPEAT, Columns, Import, Initializer, Warm
 
 if TYPE_CHECKING:
@@ -42,6 +43,10 @@ class WarmStarts:
         """The number or the random initializer that each variable has apart from a source, if it has one."""
         self.attached: dict[str, bool] = {}
         """The variables that follow another even if state does not, and whether its source must have them."""
+        self.counts_for: dict[str, str] = {}
+        """For each count of resets, its variable. It has a meaning only if they began together."""
+        self.meanings: dict[tuple[str, str | None], set[str]] = {}
+        """By a workspace and a name, the checkpoints that the name has stood for in this graph's compiles."""
         self.unsteady: set[str] = set()
         """The variables whose first values differ in each process. They never come from a source."""
 
@@ -62,6 +67,10 @@ class WarmStarts:
                 if is_whole or encode(saved) not in found:
                     found[encode(saved)] = saved, is_whole
         return list(found.values())
+
+    def is_of_whole_model(self, name: str) -> bool:
+        """Whether a variable that was declared with a source has it from `sw.init.warm`."""
+        return self._imports[name].warm is not None
 
     def fit_of(self, name: str) -> Any:
         """The native fit of a variable's warm start, if it has one."""
@@ -122,7 +131,10 @@ class WarmStarts:
                     self._plan(name, fits=False)
                     warm.is_new(name)
                 if unused := warm.unused_new():
-                    raise graph_error("warm", f"new= has {unused}, which no variable of the model matches")
+                    # The program may have yet to declare them.
+                    warnings.warn(
+                        f"at {user_line()}: new= has {unused}, which no variable matches", stacklevel=1
+                    )
         imports = {
             name: (
                 encode([plan.source, plan.fit, plan.start.is_optional, plan.start.is_fork]),
@@ -209,6 +221,7 @@ class WarmStarts:
         assert rest == REPEAT
         # A hash of more ids than there are rows is reduced further, in a way that is not known here.
         columns = {it for it in columns if it.is_column or it.buckets <= len(variable)}
+        columns = {it for it in columns if not it.is_fixed(len(variable))}
         if len(columns) > 1 or any(it.buckets != len(variable) for it in columns):
             raise graph_error(
                 f"variable {variable.name!r}",

@@ -58,9 +58,10 @@ class Growth(NamedTuple):
 
 def reserve_of(table: VariableInfo, record: np.ndarray | None, given: int | None) -> int:
     """The rows that are not to be repeated. `record` is the value of any `NAME/hashed`."""
-    if record is None:
+    hashes = [] if record is None else hashes_in(record, table.shape[0])
+    if not (hashes := [it for it in hashes if not it.is_fixed(table.shape[0])]):
         return given or 0
-    first, *others = hashes = hashes_in(record, table.shape[0])
+    first, *others = hashes
     if others or first.buckets != table.shape[0] or given not in (None, first.reserve):
         raise graph_error(
             f"growth of {table.name!r}",

@@ -32,7 +32,7 @@ def refuse_other_kinds(session: Session, built: BuiltStep) -> None:
     if (graph := built.graph) is None:
         return
     operations = {name for name, _ in built.native.operations()}
-    names = [it for it in built.declared if it in graph._upkeeps or f"gather from '{it}'" in operations]
+    names = [it for it in built.declared if _is_table(graph.variables[it], operations)]
     if not (tables := [it for it in map(graph.variables.__getitem__, names) if it._role in (None, "Weight")]):
         return
     held = {it.name: it for it in session.variables()}
@@ -66,6 +66,13 @@ def drop_left_indexes(session: Session, returned: list[str]) -> None:
             session._drop(name)
 
 
+def _is_table(variable: Variable, operations: set[str]) -> bool:
+    if variable.name in variable.graph._upkeeps or f"gather from '{variable.name}'" in operations:
+        return True
+    may_be = variable.ndim == 2 and "gather" in operations
+    return may_be and bool(variable._nodes.native.id_sources(variable._index, {})[-1])
+
+
 def _is_plain(table: Variable) -> bool:
     return table.ndim == 2 and not is_by_key(table.name, table.graph.variables)
 
@@ -91,20 +98,19 @@ def _in_checkpoint(
     if record is None or name not in variables or variables[name].shape[:1] == table.shape[:1]:
         return None
     # A graph that shows the hash has chosen a fit for it, and is then compared with the record.
-    if hashed_tables.hashes_of(table)[0]:
+    if any(hashed_tables.hashes_of(table)):
         return None
     fit = table.graph._warm_starts.fit_of(table.name)
-    if fit == "Corner":
+    if fit != "Corner" and "Repeat" not in fit:
+        return None
+    first = from_checkpoint(saved["workspace"], record.name, saved["checkpoint"], owner=saved["owner"])
+    copy, rows = _scratch(session, record.shape, first), variables[name].shape[0]
+    hashes = [it for it in hashed_tables.hashes_in(session.read(copy), rows) if not it.is_fixed(rows)]
+    session._drop(copy.name)
+    if hashes and fit == "Corner":
         return "ids are hashed to its source's rows, so it can gain rows only by 'repeat' or sw.init.columns"
-    if isinstance(fit, dict) and "Repeat" in fit:
-        first = from_checkpoint(saved["workspace"], record.name, saved["checkpoint"], owner=saved["owner"])
-        copy = _scratch(session, record.shape, first)
-        hashes = hashed_tables.hashes_in(session.read(copy), variables[name].shape[0])
-        session._drop(copy.name)
-        if any(it.reserve != fit["Repeat"]["reserved"] for it in hashes):
-            return (
-                "its source has reserved rows, which must not be repeated: look it up before it is first used"
-            )
+    if any(it.reserve != fit["Repeat"]["reserved"] for it in hashes):
+        return "its source has reserved rows, which must not be repeated: look it up before it is first used"
     return None
 
 

@@ -32,8 +32,6 @@ class Notes:
     """The state of tables by key that its steps declare."""
     found: dict[str, bool] = field(default_factory=dict)
     """For each table that it has used, whether the workspace had that already."""
-    meanings: dict[tuple[str, str | None], set[str]] = field(default_factory=dict)
-    """By a workspace and a name that warm starts gave, the checkpoints that the name has stood for."""
     refused: dict[str, int] = field(default_factory=dict)
     """For a loop's prefix, the generation of the last loss that undid steps which it cannot run again."""
     waived: dict[str, Loss] = field(default_factory=dict)

@@ -7,6 +7,8 @@ import functools
 import json
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
+
 from stepwise._graph.origin import graph_error
 from stepwise._session.built import BuiltStep
 from stepwise.errors import CheckpointError, Denied, Error, InvalidRequest
@@ -41,6 +43,7 @@ class Begun:
 
 def pinned(session: Session, built: BuiltStep) -> BuiltStep:
     """The step, with each variable that is still to be made taken from the rest of its model's checkpoint."""
+    built = _with_own_counts(session, built)
     sources = {name: json.loads(source).get("Checkpoint") for name, _, source in built.native.imports()}
     if built.graph is None or not any(sources.values()):
         return built
@@ -60,11 +63,13 @@ def pinned(session: Session, built: BuiltStep) -> BuiltStep:
             continue
         (workspace, asked), leader = (saved["workspace"], saved["checkpoint"]), starts.leader_of(name)
         checkpoint, now = begun.checkpoint_for(saved, leader), id_of(workspace, asked, saved["owner"])
-        seen = session._notes.meanings.setdefault((workspace, asked), set())
+        seen = starts.meanings.setdefault((workspace, asked), set())
         seen.update([now] if isinstance(now, str) else [])
-        if checkpoint == asked:
+        head = leader if leader and leader not in begun.held else name
+        is_other = asked and head in starts and (checkpoint not in seen or head in session._notes.drops)
+        if checkpoint == asked or (is_other and (checkpoint == now or not starts.is_of_whole_model(head))):
             continue
-        if asked and name in starts and checkpoint not in seen:
+        if is_other:
             # The name may have moved, or the program may have been given another.
             problem = f"that is {checkpoint!r}, and {asked!r} is not. Give that id, or use another workspace"
         elif isinstance(error := id_of(workspace, checkpoint, saved["owner"]), CheckpointError):
@@ -79,6 +84,22 @@ def pinned(session: Session, built: BuiltStep) -> BuiltStep:
             f"it must start from the same checkpoint as the rest of its model, but {problem}",
         )
     return dataclasses.replace(built, native=built.native.with_sources(changed)) if changed else built
+
+
+def _with_own_counts(session: Session, built: BuiltStep) -> BuiltStep:
+    """A count of resets begins afresh if its variable exists without it, or has been dropped without it."""
+    if built.graph is None or not (names := built.graph._warm_starts.counts_for.keys() & built.declared):
+        return built
+    starts, held = built.graph._warm_starts, {info.name for info in session.variables()}
+    for name in sorted(it for it in names & held if starts.counts_for[it] not in held):
+        if starts.counts_for[name] not in built.graph._upkeeps:
+            session._drop(name)
+    late: dict[str, Any] = {
+        name: np.full(2, starts.own[name]) if "File" in json.loads(source) else None
+        for name, _, source in built.native.imports()
+        if name in names - held and starts.counts_for[name] in held
+    }
+    return dataclasses.replace(built, native=built.native.with_values(late)) if late else built
 
 
 def _refuse_successor(session: Session, graph: Graph, info: VariableInfo) -> None:

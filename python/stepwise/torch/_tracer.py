@@ -162,22 +162,27 @@ class Tracer:
         if all(torch.is_tensor(x) and not x.is_meta for x in self._flat.tensors):
             inputs = itertools.islice(inputs, 1)
         inputs, again = itertools.tee(inputs)
-        agrees = needs_shortening(program, self.weights) and self._agrees_in_miniature(list(again))
-        if not agrees and (
+        is_large = needs_shortening(program, self.weights)
+        doubts = self._differences_in_miniature(list(again)) if is_large else []
+        if (doubts or not is_large) and (
             found := differences(self._module, self.weights, program, self._arguments, inputs)
         ):
-            raise UnsupportedModel(found)
+            raise UnsupportedModel([*found, *(f"in miniature, {it}" for it in doubts)])
         self._compared.add(self._modes())
 
-    def _agrees_in_miniature(self, inputs: list[list[np.ndarray]]) -> bool:
-        """If not, that may be only because its code has the long axes' lengths in it."""
+    def _differences_in_miniature(self, inputs: list[list[np.ndarray]]) -> list[str]:
+        """There may be some only because its code has the long axes' lengths in it."""
         inputs = [[np.fmod(x, FOLDED_ROWS)[...] if x.dtype.kind == "i" else x for x in it] for it in inputs]
         specs = [Spec(x.dtype.name, x.shape, (False,) * x.ndim) for x in inputs[0]]
-        with shortened(self._module), contextlib.suppress(UnsupportedModel):
-            weights = weights_of(self._module)
-            exported = export(self._module, weights, self._arguments, specs, self._foldable, lambda *_: True)
-            return not differences(self._module, weights, exported.program, self._arguments, inputs)
-        return False
+        try:
+            with shortened(self._module):
+                weights = weights_of(self._module)
+                exported = export(
+                    self._module, weights, self._arguments, specs, self._foldable, lambda *_: True
+                )
+                return differences(self._module, weights, exported.program, self._arguments, inputs)
+        except UnsupportedModel as refusal:
+            return refusal.missing
 
     def _export_example(self) -> Exported:
         fixed = self._flat.specs()
