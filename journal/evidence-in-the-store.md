@@ -22,3 +22,12 @@ Four bugs came from a leader that could not tell a copied manifest from a late w
 | **Keep the mark until a cluster has written a whole manifest** | A backup can bring a mark back after the workspace was dropped. So beside a backup's mark it does not outrank a remembered drop |
 
 The copies that `dd8ab6c7` made have no mark, so compactions still spare those that an audit has seen.
+
+## Masters with no log
+
+| Option | Why not |
+|---|---|
+| A store gets its first identity only from a command | Every program that starts a cluster would need a new step |
+| Wait for an agent however long that takes | Masters alone must be able to take settings |
+| Stop whenever an agent of another store joins | One frozen agent that wakes days later would stop a sound cluster |
+| **Wait 4 s for an agent, and heed any that objects until the first workspace exists** | An agent that comes later than both is not heeded |

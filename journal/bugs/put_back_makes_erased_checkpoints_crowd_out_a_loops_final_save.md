@@ -1,11 +1,11 @@
 # Checkpoints that a put-back erased crowd out a loop's final save
 
-**Still open.** (lost data) Checkpoints that a put-back erased still count against `store_bytes`, so the repair can take their owner past it, and a loop's final save is then deleted. Name the saves that you need, or raise the limit before a put-back.
-
 **Found by** the independent test pass on the operator's tools, at `dd8ab6c7`.
 
 **How it showed.** A user had 22 of 24 MB in the store. After a put-back the store held under 10 MB of hers, and the final save of her `sw.fit`, which the backup had whole, was retired with no error.
 
-**Likely cause.** Judging by its behaviour, the count sums all the parts that the log lists, even those known to be missing. No fix has been tried.
+**Cause.** The count summed all the parts that the log lists, even those known to be missing.
+
+**Fix.** Parts that are known to be missing do not count. No end of a loop is let go while any workspace has yet to be compared with a backup.
 
 **Test.** `test_checkpoints_that_a_put_back_erased_take_no_room_from_a_loops_final_save` in `tests/open_bugs/test_operators_tools.py`.

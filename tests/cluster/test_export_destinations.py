@@ -11,6 +11,7 @@ from test_serving import files
 from waiting import eventually
 
 import stepwise as sw
+from harness import folders
 
 
 def test_models_that_differ_only_in_first_values_are_told_apart(tmp_path):
@@ -44,6 +45,20 @@ def test_a_delta_applies_to_a_base_that_was_copied_back_over_later_ones(tmp_path
         served = shutil.copytree(tmp_path / "a", tmp_path / "served", dirs_exist_ok=True)
         assert all(sw.serving.apply(served, tmp_path / delta) for delta in deltas)
     assert files(served) == files(tmp_path / "b")
+
+
+def test_a_delta_applies_to_the_export_of_a_checkpoint_that_has_been_repaired_since(tmp_path):
+    with sw.local(1, 1, store=(store := tmp_path / "store")) as cluster, cluster.session("w") as session:
+        session.write(sw.Graph().variable("t", (1000, 4)), 1, rows=[3, 900])
+        base = sw.serving.export(store, "w", tmp_path / "base", session.save(keep="a"))
+        for part in folders.parts(store):
+            part.unlink()
+        session.save()
+        session.write("t", 2, rows=[5])
+        delta = sw.serving.export(store, "w", tmp_path / "delta", session.save(keep="b"), since="a")
+    assert delta.since != base.checkpoint and sw.serving.apply(tmp_path / "base", tmp_path / "delta")
+    sw.serving.export(store, "w", tmp_path / "whole", "b")
+    assert files(tmp_path / "base") == files(tmp_path / "whole") and delta.since_digest == base.digest
 
 
 @pytest.fixture

@@ -115,7 +115,6 @@ def restart_with_fault(cluster, master, fault, flag):
     eventually(all_vote)
 
 
-@known_issue("put_back_makes_erased_checkpoints_crowd_out_a_loops_final_save")
 def test_checkpoints_that_a_put_back_erased_take_no_room_from_a_loops_final_save(cluster, tmp_path):
     cluster.allow(user=USER, limits={"store_bytes": 24_000_000})
     with cluster.session("model") as session:
@@ -137,7 +136,7 @@ def test_checkpoints_that_a_put_back_erased_take_no_room_from_a_loops_final_save
     with cluster.session("other") as session:
         eventually(lambda: len(session.checkpoints()) == 6)
     time.sleep(RECOUNT_SECONDS)
-    expect_fixed(has_final_save(), "the final save was retired")
+    assert has_final_save(), "the final save was retired"
 
 
 @known_issue("releasing_checkpoints_does_not_get_a_user_back_under_store_bytes")
@@ -185,7 +184,6 @@ def test_a_put_back_undoes_no_drop_that_is_older_than_the_log(cluster, tmp_path)
         expect_fixed(not session.checkpoints(), "the dropped workspace is back")
 
 
-@known_issue("put_back_copies_unchecked_files_that_the_leader_then_trusts")
 def test_a_whole_backup_serves_though_a_later_part_in_it_is_cut_short(cluster, tmp_path):
     count_and_save(cluster, "w")
     backup = back_up(cluster, tmp_path / "backup")
@@ -206,7 +204,7 @@ def test_a_whole_backup_serves_though_a_later_part_in_it_is_cut_short(cluster, t
             return [error_of(read, sw.CheckpointError)]
 
     [error] = eventually(outcome)
-    expect_fixed(not error, error)
+    assert not error, error
 
 
 @known_issue("incomplete_put_back_does_not_fall_back_from_a_file_cut_short")

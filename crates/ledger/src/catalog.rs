@@ -12,6 +12,7 @@ use stepwise_protocol::keeps::Provenance;
 use stepwise_protocol::{Part, StepNumber, VariableId, Version};
 
 use super::first_value::FirstValue;
+use super::format::Digest;
 use super::layers::{Composition, Layers};
 use super::manifest::Serial;
 use super::shard_versions::ShardVersions;
@@ -165,6 +166,9 @@ pub struct SavedState {
     pub bytes: u64,
     /// Whether no client was told of it: it is a stage of a full save, or its caller had stopped waiting.
     pub is_interim: bool,
+    /// That of the damaged checkpoint whose place it has taken. Since version 12.
+    #[serde(default)]
+    pub inherited_digest: Option<Digest>,
     /// Every variable that existed at that step.
     pub variables: BTreeMap<VariableId, SavedVariable>,
     /// For [`Self::variable`].

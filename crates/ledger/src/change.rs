@@ -56,6 +56,8 @@ pub enum Change {
     Claiming(Token),
     /// The store has given a later token to another cluster.
     FencedOut,
+    /// That token came with a backup, which another has replaced. Since version 12.
+    Unfenced,
     /// The store is of another lineage, so what the log knew of its serial numbers no longer holds.
     Diverged,
     /// The leader holds the last token of this lineage, and the store has no manifest that the ledger lacks.

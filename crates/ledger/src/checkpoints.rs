@@ -132,11 +132,13 @@ impl Metadata {
         states().zip(std::iter::once(None).chain(states().map(Some)))
     }
 
-    /// What its kept checkpoints and its variables' first values would take in the store, without these checkpoints.
-    pub fn store_bytes(&self, without: &[Serial]) -> u64 {
+    /// What its kept checkpoints and its variables' first values would take in the store, without these checkpoints and the parts that it lacks.
+    pub fn store_bytes(&self, without: &[Serial], is_missing: impl Fn(&Part) -> bool) -> u64 {
         let checkpoints =
             self.checkpoints.iter().filter(|it| !without.contains(&it.serial)).cloned().collect();
-        Self { checkpoints, catalog: self.catalog.clone(), ..Self::default() }.part_set(|_| true).bytes()
+        Self { checkpoints, catalog: self.catalog.clone(), ..Self::default() }
+            .part_set(|_| true)
+            .bytes_of(|part| !is_missing(part))
     }
 
     /// The variable's declaration, if a kept checkpoint needs this part of it or it is among the [`Self::unsaved_parts`].

@@ -63,6 +63,18 @@ impl Keeps {
         &self.loop_ends
     }
 
+    /// The edits that move whatever keeps one checkpoint to another.
+    pub fn handover(&self, from: Serial, to: Serial) -> Vec<KeepEdit> {
+        // The save that gave a name may yet be sent again.
+        let moved =
+            |name: &String| KeepEdit::Name(name.clone(), Named { checkpoint: to, ..self.names[name] });
+        let mut edits = Vec::from_iter(self.names_of(from).map(moved));
+        if self.loop_ends.contains(&from) {
+            edits.extend([KeepEdit::LoopEnd(to, usize::MAX), KeepEdit::Release(from)]);
+        }
+        edits
+    }
+
     /// Every checkpoint that is kept for any reason, perhaps more than once.
     pub(crate) fn checkpoints(&self) -> impl Iterator<Item = Serial> {
         self.names.values().map(|named| named.checkpoint).chain(self.loop_ends.iter().copied())

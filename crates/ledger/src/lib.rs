@@ -92,7 +92,7 @@ pub struct Ledger {
     pub claimed: Option<Token>,
     /// That of the last token that it has held.
     pub lineage: Lineage,
-    /// Whether another cluster has taken the store over. If so, this one never writes a manifest again.
+    /// Whether another cluster has taken the store over. If so, this one writes no manifest.
     pub is_fenced_out: bool,
     /// By machine id.
     pub machines: Vec<MachineEntry>,
@@ -350,6 +350,7 @@ impl Ledger {
             }
             Change::Claiming(token) => self.claimed = self.claimed.map(|claimed| claimed.max(*token)),
             Change::FencedOut => self.is_fenced_out = true,
+            Change::Unfenced => self.is_fenced_out = false,
             Change::AllowancesStored(serial) => self.allowances_stored = Some(*serial),
             Change::AllowancesDamaged(serial) => self.damaged_allowances = *serial,
             Change::Diverged => (self.lineage, self.past_drops, self.allowances_stored) = Default::default(),

@@ -55,6 +55,11 @@ impl Lives {
         self.present != Some(life) && !self.past.contains(&life)
     }
 
+    /// Whether the cluster has followed its store into the present life, and has held no token there.
+    pub fn has_only_followed(&self) -> bool {
+        self.present.is_some() && self.first_token.is_none()
+    }
+
     /// Whether what the holder of this token wrote is of the present life.
     pub fn has_had(&self, token: Token) -> bool {
         self.first_token.is_some_and(|first| token >= first)

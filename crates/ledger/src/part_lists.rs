@@ -98,8 +98,15 @@ impl PartSet {
 
     /// The size of its parts.
     pub fn bytes(&self) -> u64 {
+        self.bytes_of(|_| true)
+    }
+
+    /// The size of those of its parts that count.
+    pub fn bytes_of(&self, counts: impl Fn(&Part) -> bool) -> u64 {
         let parts = self.0.values().flat_map(|(_, list, marks)| list.parts().iter().zip(marks));
-        parts.map(|(part, &is_marked)| part.bytes * u64::from(is_marked)).fold(0, u64::saturating_add)
+        parts
+            .map(|(part, &is_marked)| part.bytes * u64::from(is_marked && counts(part)))
+            .fold(0, u64::saturating_add)
     }
 
     /// Takes out one of its newest parts.

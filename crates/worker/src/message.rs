@@ -7,7 +7,8 @@ use stepwise_protocol::client::SaveProgress;
 use stepwise_protocol::control::{Abort, ChoreError, ChoreOrder, ChoreOutput, Health, ShardAssignment};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
 use stepwise_protocol::{
-    ChoreId, Epoch, PlanId, ShardId, StepKey, StreamId, TraceId, VariableId, Version, WorkspaceId,
+    ChoreId, Epoch, PlanId, ShardId, StepKey, StoreIdentity, StreamId, TraceId, VariableId, Version,
+    WorkspaceId,
 };
 use stepwise_tensor::{DType, Tensor};
 use stepwise_trace::Timeline;
@@ -16,7 +17,7 @@ use stepwise_trace::Timeline;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToTask {
     /// Where checkpoints go.
-    Store(String),
+    Store(String, Option<StoreIdentity>),
     /// The leader is gone: drop plans, steps and chores, but no shard, nor what has been loaded or saved of one.
     /// Answered by [`FromTask::Reset`].
     Reset,

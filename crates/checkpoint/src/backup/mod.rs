@@ -8,6 +8,7 @@ mod put_back;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use safetensors::SafeTensors;
 use stepwise_ledger::format::{self, Decoded, Flaw};
 use stepwise_ledger::manifest::{
     self, ALLOWANCES, FENCES, MANIFESTS, ManifestName, Marks, RANGE_TOMBSTONES, WORKSPACES, is_draft,
@@ -210,6 +211,7 @@ impl Backup {
         match usable.last() {
             Some((name, _, (metadata, indexes))) => {
                 self.note_needs(metadata, indexes);
+                self.leave_out_unknown_parts(&usable[0].2.0);
                 self.marked.push(name.clone());
             }
             // The cluster then refuses the workspace, and says why, in place of starting it afresh.
@@ -226,6 +228,21 @@ impl Backup {
                 && manifest::creation_of(folder) <= Some(dropped.serial)
         };
         self.files.retain(|path, _| !manifest::origin_of(path).is_some_and(|(folder, _)| is_dropped(folder)));
+    }
+
+    /// Rule: a save's part is copied only if it can be checked. A log that knows of a later save would trust it by its name.
+    fn leave_out_unknown_parts(&mut self, newest: &Metadata) {
+        for (_, part) in newest.needed_parts() {
+            if let Some(need @ None) = self.files.get_mut(&part.path) {
+                *need =
+                    Some(Need { workspace: newest.name.clone(), part: Some(part.clone()), is_vital: false });
+            }
+        }
+        let parts = manifest::parts_of(&newest.folder);
+        let unknown = self.files.range(parts.clone()..).take_while(|(path, _)| path.starts_with(&parts));
+        for path in Vec::from_iter(unknown.filter(|(_, need)| need.is_none()).map(|(path, _)| path.clone())) {
+            self.files.remove(&path);
+        }
     }
 
     fn describe_damage(&self, name: &ManifestName, flaw: &Flaw) -> String {
@@ -322,12 +339,17 @@ impl Backup {
             Err(StoreError::Damaged { reason, .. }) => return Ok(Some(reason)),
             Err(error) => return Err(error),
         };
-        let flaw = need.and_then(|need| match &need.part {
-            Some(part) => {
+        let flaw = match need.map(|need| &need.part) {
+            Some(Some(part)) => {
                 (crate::format::checksum(&[&bytes]) != part.checksum).then(|| "its checksum is wrong".into())
             }
-            None => format::verify_history(&bytes).err().map(|flaw| flaw.to_string()),
-        });
+            _ if manifest::origin_of(path).is_none() && need.is_none() => None,
+            // A first value that no manifest has yet may have no other copy, and so is left out only if it is cut short.
+            None if !path.contains("/history/") => {
+                SafeTensors::deserialize(&bytes).err().map(|flaw| flaw.to_string())
+            }
+            _ => format::verify_history(&bytes).err().map(|flaw| flaw.to_string()),
+        };
         match target.filter(|_| flaw.is_none()) {
             // Nobody else knows of a life that `identity` does not name yet.
             Some(target) if target.identity().is_none() => target.replace(path, bytes, None).await?,

@@ -241,7 +241,15 @@ impl Coordinator {
         };
         let (store, masters) = (cx.leadership.store.clone(), cx.leadership.masters.clone());
         let (cluster, term, leader) = (cx.ledger.cluster, cx.leadership.term, cx.leadership.address.clone());
-        let welcome = Welcome { cluster, term, machine: id, store, leader, masters };
+        let welcome = Welcome {
+            cluster,
+            term,
+            machine: id,
+            store,
+            identity: cx.ledger.store_identity(),
+            leader,
+            masters,
+        };
         cx.command(id, Command::Welcome(welcome));
         let told =
             if cx.slack() == slack { vec![id] } else { cx.members.by_connection.values().copied().collect() };
@@ -251,7 +259,7 @@ impl Coordinator {
         self.review_tasks(id, join.health);
         self.cx.end_absences();
         self.reenter(id, &join.workspaces);
-        self.durability.note_agent(&mut self.cx, join.memo.map(|memo| *memo));
+        self.durability.note_agent(&mut self.cx, connection, join.memo.map(|memo| *memo));
         self.check_assembly();
     }
 

@@ -13,7 +13,6 @@ use stepwise_protocol::{ChangeCount, Epoch, StepKey, StoreIdentity, WorkspaceId}
 
 use super::StoreResult;
 use super::allowances::AllowanceWriter;
-use super::fence::identity::Identification;
 use super::fence::regression::note_regression;
 use super::findings::distrust_log;
 use super::garbage::tombstones::Tombstones;
@@ -21,6 +20,7 @@ use super::reconcile::audit;
 use super::reconcile::gaps::Gaps;
 use super::reconcile::strays::Strays;
 use super::recover::Recovery;
+use super::recover::identity::Identification;
 use super::replies::gate::{self, Awaited};
 use super::replies::memos::Memos;
 use crate::context::Context;
@@ -58,7 +58,7 @@ impl ClusterDurability {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        if !self.identification.advance(cx) {
+        if !self.identification.advance(cx, &self.memos) {
             return;
         }
         self.recovery.advance(cx, &self.memos);
@@ -105,13 +105,18 @@ impl ClusterDurability {
 
     /// Says whether a workspace can be created under this name, or else that the store has yet to say.
     pub fn is_name_free(&mut self, cx: &mut Context, name: &str) -> Result<bool, Error> {
+        if let Some(why) = self.memos.objection(cx, cx.ledger.store) {
+            return Err(Error::Unavailable(format!(
+                "the checkpoint store is in doubt: {why}. The masters have recorded this one, so to use the other, start them on empty folders"
+            )));
+        }
         self.strays.is_free(cx, name)
     }
 
     /// Takes in what an agent has brought.
-    pub fn note_agent(&mut self, cx: &mut Context, memo: Option<Memo>) {
-        self.memos.note_agent(memo);
-        if cx.ledger.store.is_some() {
+    pub fn note_agent(&mut self, cx: &mut Context, connection: ConnectionId, memo: Option<Memo>) {
+        self.memos.note_agent(connection, memo);
+        if cx.ledger.store.is_some() || self.identification.advance(cx, &self.memos) {
             self.recovery.advance(cx, &self.memos);
             self.follow_recovery(cx);
         }
@@ -119,13 +124,13 @@ impl ClusterDurability {
 
     /// Takes the answer to a store call that was made for no workspace. It may add workspaces to the ledger.
     pub fn on_store_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
-        if self.identification.heard(cx, call, answer) {
+        if self.identification.heard(cx, &self.memos, call, answer) {
             return self.tick(cx);
         }
         if cx.audit.awaits(call) {
             return match audit::on_answer(cx, call, answer) {
                 Some(gaps) => self.mend(cx, gaps),
-                None => _ = self.identification.advance(cx),
+                None => _ = self.identification.advance(cx, &self.memos),
             };
         }
         self.strays.on_answer(cx, (self.recovery.listed(), self.recovery.range_tombstone()), call, answer);

@@ -92,28 +92,18 @@ pub fn release_loop_end(
     edit_keeps(cx, id, durability, KeepEdit::Release(end));
 }
 
-/// The edits that move whatever keeps a damaged base checkpoint to a save that has the same values. The base must still be the former.
-pub(super) fn handover(cx: &Context, id: WorkspaceId, written: &SavedState) -> Vec<KeepEdit> {
-    let (state, mut edits) = (cx.state(id), Vec::new());
-    let is_replaced = |base: &&Arc<SavedState>| {
+/// The damaged base checkpoint whose place a save takes, since it has the same values. The base must still be the former.
+pub(super) fn repaired_by<'a>(
+    cx: &'a Context,
+    id: WorkspaceId,
+    written: &SavedState,
+) -> Option<&'a Arc<SavedState>> {
+    let state = cx.state(id);
+    state.metadata.base().filter(|base| {
         base.step == written.step
             && state.saving.damage_in(base).is_some()
             && base.variables.keys().all(|id| written.variables.contains_key(id))
-    };
-    if let Some(base) = state.metadata.base().filter(is_replaced) {
-        let keeps = &state.metadata.keeps;
-        // The save that gave a name may yet be sent again.
-        let moved =
-            |name: &String| Named { checkpoint: written.serial, by: keeps.named(name).and_then(|it| it.by) };
-        edits.extend(keeps.names_of(base.serial).map(|name| KeepEdit::Name(name.clone(), moved(name))));
-        if keeps.loop_ends().contains(&base.serial) {
-            edits.extend([
-                KeepEdit::Release(base.serial),
-                KeepEdit::LoopEnd(written.serial, cx.settings.loops_kept),
-            ]);
-        }
-    }
-    edits
+    })
 }
 
 pub(super) fn edit_keeps(

@@ -221,6 +221,7 @@ pub fn checkpoint(
         step: cut.head,
         bytes,
         is_interim: true,
+        inherited_digest: None,
         variables: variables.collect(),
         names: Default::default(),
     }

@@ -459,15 +459,24 @@ impl Snapshots {
         if same.is_some() {
             cx.edit(self.id, Edit::Saving(SavingEdit::Abandoned));
         } else {
-            let handover = keeps::handover(cx, self.id, &written);
-            let state = Arc::new(cx.metadata(self.id).without_first_values(&written));
-            // A checkpoint that is about to be named pushes no other out.
+            let (metadata, mut handover) = (cx.metadata(self.id), Vec::new());
+            let mut state = metadata.without_first_values(&written);
+            if let Some(damaged) = keeps::repaired_by(cx, self.id, &written) {
+                handover = metadata.keeps.handover(damaged.serial, written.serial);
+                state.inherited_digest =
+                    (cx.ledger.log_version() >= 12).then(|| damaged.digest(&metadata.folder));
+            }
+            // Rule: a save that nobody is told of retires nothing that anybody was. Nor does one that is about to be named push any out.
             let keep = match name {
                 Some(_) => keeps::newest_kept(cx, self.id, 0) + 1,
-                None => keeps::newest_kept(cx, self.id, usize::from(!state.is_interim)),
+                None if state.is_interim => usize::MAX,
+                None => keeps::newest_kept(cx, self.id, 1),
             };
-            cx.edit(self.id, Edit::Saved { state, keep });
-            handover.into_iter().for_each(|edit| keeps::edit_keeps(cx, self.id, durability, edit));
+            cx.edit(self.id, Edit::Saved { state: Arc::new(state), keep });
+            for edit in handover {
+                cx.edit(self.id, Edit::Keep { edit, newest: keep });
+                durability.note_garbage();
+            }
             durability.note_change();
         }
         placed.map_or(summary, |placed| placed.conclude(cx, self.id, durability))

@@ -384,3 +384,29 @@ fn and_so_is_one_whose_last_checkpoint_a_scrub_has_found_damaged() {
     world.pass(seconds(90));
     assert_recovers(&mut world, &["a"]);
 }
+
+#[test]
+fn masters_with_no_log_take_no_other_store_while_an_agent_knows_of_the_real_one() {
+    for is_meant in [false, true] {
+        let mut world = World::new();
+        save_step(&mut world, "saved");
+        let real = std::mem::replace(&mut world.store, [("identity".into(), "8 8".into())].into());
+        lose_log(&mut world);
+        let mut client = world.stranger("later", None);
+        let refusal = world.open(&mut client);
+        assert!(
+            matches!(&refusal, Err(Error::Unavailable(why)) if why.contains("restart the agents")),
+            "{refusal:?}"
+        );
+        assert_eq!((world.store.len(), world.ledger.store), (1, None));
+        if is_meant {
+            (0..3).for_each(|machine| world.reboot(machine));
+            world.elect();
+        } else {
+            world.store = real;
+        }
+        world.pass(seconds(2));
+        let mut client = world.client("later");
+        assert_eq!(world.history(&mut client).len(), usize::from(!is_meant));
+    }
+}

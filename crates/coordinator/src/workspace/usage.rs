@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use stepwise_ledger::keeps::Keeps;
 use stepwise_ledger::manifest::Serial;
-use stepwise_ledger::workspace::Metadata;
+use stepwise_ledger::saving::Repair;
+use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_program::TaskId;
-use stepwise_protocol::VariableId;
 use stepwise_protocol::control::{Chore, Command, StoreShare};
+use stepwise_protocol::{Part, VariableId};
 
 use super::Workspace;
 use crate::context::Context;
@@ -26,21 +27,22 @@ pub struct StoreBytes {
     /// Those that stay only as the ends of loops, oldest first.
     spares: Vec<Serial>,
     spare_bytes: u64,
-    /// The checkpoints then, how many variables there were, and the id of the next.
-    counted_at: (Vec<Serial>, usize, VariableId),
+    /// The checkpoints then, how many variables there were, the id of the next, and how many parts were damaged.
+    counted_at: (Vec<Serial>, usize, VariableId, usize),
     counted_keeps: Keeps,
 }
 
 impl StoreBytes {
-    fn update(&mut self, metadata: &Metadata, newest: usize) {
+    fn update(&mut self, WorkspaceState { metadata, saving, .. }: &WorkspaceState, newest: usize) {
         let checkpoints = metadata.checkpoints.iter().map(|state| state.serial).collect();
-        let now = (checkpoints, metadata.catalog.len(), metadata.next_variable);
+        let now = (checkpoints, metadata.catalog.len(), metadata.next_variable, saving.damaged().len());
+        let is_missing = |part: &Part| saving.damaged().get(&part.path).is_some_and(|it| it.is_missing);
         if self.counted_at != now || self.counted_keeps != metadata.keeps {
             (self.counted_at, self.counted_keeps) = (now, metadata.keeps.clone());
             self.spares = metadata.spare_checkpoints(newest);
-            self.bytes = metadata.store_bytes(&self.spares);
+            self.bytes = metadata.store_bytes(&self.spares, is_missing);
             self.spare_bytes =
-                if self.spares.is_empty() { 0 } else { metadata.store_bytes(&[]) - self.bytes };
+                if self.spares.is_empty() { 0 } else { metadata.store_bytes(&[], is_missing) - self.bytes };
         }
     }
 }
@@ -102,7 +104,7 @@ impl Workspace {
     /// Counts what is too slow to count for each request.
     pub(super) fn review_usage(&mut self, cx: &mut Context) {
         let state = cx.state(self.id);
-        self.store_bytes.update(&state.metadata, cx.settings.checkpoints_kept);
+        self.store_bytes.update(state, cx.settings.checkpoints_kept);
         self.metadata_bytes = record_bytes_of_metadata(&state.metadata);
         self.shed_loop_end(cx);
     }
@@ -112,7 +114,9 @@ impl Workspace {
         let StoreBytes { bytes, ref spares, spare_bytes, .. } = self.store_bytes;
         let Some(&oldest) = spares.first().filter(|_| spare_bytes > 0) else { return };
         let all_spare = spare_bytes.saturating_add(cx.used_elsewhere(self.id, |it| it.spare_store_bytes));
-        if cx.store_room(self.id).checked_sub(bytes).is_some_and(|room| all_spare > room) {
+        // After a backup has been put back, the count may have parts that are gone.
+        let is_known = || cx.ledger.workspaces.values().all(|it| *it.saving.repair() != Repair::Unassessed);
+        if cx.store_room(self.id).checked_sub(bytes).is_some_and(|room| all_spare > room) && is_known() {
             release_loop_end(cx, self.id, &mut self.durability, oldest);
         }
     }

@@ -10,7 +10,7 @@ use stepwise_protocol::{StepNumber, VariableId, Version};
 use super::index::Indexes;
 use super::parts::StoredLayer;
 use super::variable::{Declarations, StoredVariable};
-use super::{Flaw, decode_all};
+use super::{Digest, Flaw, decode_all};
 use crate::catalog::{Declaration, SavedState, SavedVariable};
 use crate::keeps::{Keeps, Named};
 use crate::layers::Layer;
@@ -25,6 +25,9 @@ pub(super) struct StoredCheckpoint {
     bytes: u64,
     /// Whether the next checkpoint replaces it, since no client was told of it.
     interim: bool,
+    /// That of the checkpoint whose place it has taken. Since version 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    digest: Option<Digest>,
     variables: Vec<StoredValue>,
 }
 
@@ -99,7 +102,14 @@ impl StoredCheckpoint {
         };
         let variables = state.variables.iter().map(store).collect();
         let (serial, interim) = (state.serial.to_string(), state.is_interim);
-        Self { serial, step: state.step.0, bytes: state.bytes, interim, variables }
+        Self {
+            serial,
+            step: state.step.0,
+            bytes: state.bytes,
+            interim,
+            digest: state.inherited_digest,
+            variables,
+        }
     }
 
     pub fn load(
@@ -118,6 +128,7 @@ impl StoredCheckpoint {
             step,
             bytes: self.bytes,
             is_interim: self.interim,
+            inherited_digest: self.digest,
             variables,
             names: Default::default(),
         }))

@@ -18,8 +18,11 @@ pub struct Digest {
 }
 
 impl SavedState {
-    /// Its digest, given its workspace's folder.
+    /// Its digest, given its workspace's folder. A repair changes its parts, and not this.
     pub fn digest(&self, folder: &str) -> Digest {
+        if let Some(digest) = self.inherited_digest {
+            return digest;
+        }
         let (mut parts, mut variables) = (folder.as_bytes().to_vec(), 0);
         for saved in self.variables.values() {
             let (variable, own) = (&saved.declaration.variable, saved.parts_for(saved.rows()));

@@ -37,8 +37,10 @@ pub use self::history::{decode_history, encode_history};
 pub use self::index::{Indexes, encode_index};
 pub use self::workspace::{Decoded, Manifest, decode_manifest, encode_manifest, encode_manifest_with};
 
-/// The version of the stored format that this build writes.
-const VERSION: u32 = 7;
+/// The newest version of the stored format, which this build writes only where an object has what it adds.
+const VERSION: u32 = 8;
+/// The version of every other object, so that masters of the release before can read it during an upgrade.
+const USUAL_VERSION: u32 = 7;
 /// The oldest version that it reads, which release 0.2 wrote.
 const OLDEST_VERSION: u32 = 3;
 /// How objects began in versions 1 and 2, which were never released and cannot be read.
@@ -105,9 +107,13 @@ pub fn decode_range_tombstone(bytes: &[u8]) -> Result<BTreeSet<String>, Flaw> {
 }
 
 fn encode(kind: &str, value: &impl Serialize) -> Vec<u8> {
+    encode_in(USUAL_VERSION, kind, value)
+}
+
+fn encode_in(version: u32, kind: &str, value: &impl Serialize) -> Vec<u8> {
     let mut body = serde_json::to_vec(value).expect("the stored structs always serialize");
     body.push(b'\n');
-    let header = format!("stepwise {kind} {VERSION} {:016x}\n", checksum_of(&body, VERSION));
+    let header = format!("stepwise {kind} {version} {:016x}\n", checksum_of(&body, version));
     [header.as_bytes(), &body].concat()
 }
 

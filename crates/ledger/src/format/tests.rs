@@ -38,7 +38,7 @@ fn assert_golden<T: PartialEq + Debug>(
     decode: fn(&[u8]) -> Result<T, Flaw>,
     value: T,
 ) {
-    let path = golden_path(kind, VERSION);
+    let path = golden_path(kind, USUAL_VERSION);
     if path.exists() {
         let stored = std::fs::read_to_string(&path).unwrap();
         assert_eq!(String::from_utf8_lossy(&encoded), stored, "the format has changed: raise its version");
@@ -115,6 +115,7 @@ fn checkpoint(catalog: &BTreeMap<VariableId, Entry>) -> SavedState {
         step: StepNumber(8),
         bytes: 4096,
         is_interim: false,
+        inherited_digest: None,
         variables: [(VariableId(0), saved)].into(),
         names: Default::default(),
     }
@@ -408,8 +409,8 @@ fn any_flipped_bit_or_lost_end_is_noticed() {
 
 #[test]
 fn another_version_or_kind_is_refused_by_name() {
-    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 7 ", " 8 ", 1);
-    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().to_string().contains("version 8"));
+    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 7 ", " 9 ", 1);
+    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().to_string().contains("version 9"));
     assert!(decode_manifest(b"stepwise\x02...").unwrap_err().to_string().contains("older than version 3"));
     assert!(decode_manifest(&encode_tombstone("w")).unwrap_err().to_string().contains("tombstone"));
 }

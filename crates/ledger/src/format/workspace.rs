@@ -11,7 +11,7 @@ use super::checkpoint::{LayerTable, StoredCheckpoint, StoredFork, StoredKeeps};
 use super::index::{Indexes, Resolver};
 use super::parts::StoredLayer;
 use super::variable::{Declarations, StoredDeclaration, StoredVariable};
-use super::{Flaw, decode, decode_all, encode};
+use super::{Flaw, USUAL_VERSION, VERSION, decode, decode_all, encode_in};
 use crate::catalog::Entry;
 use crate::history::RunId;
 use crate::loops::{Loop, Loops};
@@ -287,7 +287,8 @@ pub fn encode_manifest_with(metadata: &Metadata, reserved: StepNumber, indexes: 
         drops: Some(StoredDrops { kept: kept.iter().map(store_drop).collect(), forgotten: forgotten.0 }),
         standing_drops: Vec::new(),
     };
-    encode("manifest", &stored)
+    let has_repair = metadata.checkpoints.iter().any(|it| it.inherited_digest.is_some());
+    encode_in(if has_repair { VERSION } else { USUAL_VERSION }, "manifest", &stored)
 }
 
 /// Every reserved step number counts as used, since a client may have seen it. Shards have no versions or standbys.

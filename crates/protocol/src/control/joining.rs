@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_program::{MachineId, TaskSpec};
 
 use super::heartbeats::Health;
-use crate::{ClusterId, Incarnation, StoreId, Term, WorkspaceId};
+use crate::{ClusterId, Incarnation, StoreId, StoreIdentity, Term, WorkspaceId};
 
 /// A machine's introduction.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,6 +67,9 @@ pub struct Welcome {
     pub machine: MachineId,
     /// Where checkpoints go: a folder, or an `s3://` URL.
     pub store: String,
+    /// The identity that the store must show, if the leader knows it yet. Each new life has a new leader.
+    #[serde(default)]
+    pub identity: Option<StoreIdentity>,
     /// The leader's own address among the masters'.
     pub leader: String,
     /// Every master's address, since they can be replaced.

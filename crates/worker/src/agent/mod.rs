@@ -213,7 +213,7 @@ impl Agent {
             }
             None => {}
         }
-        self.tell_tasks(AgentOutput::TaskLater, &ToTask::Store(welcome.store.clone()));
+        self.tell_tasks(AgentOutput::TaskLater, &ToTask::Store(welcome.store.clone(), welcome.identity));
         self.welcome = Some(welcome);
         true
     }
@@ -249,7 +249,7 @@ impl Agent {
     /// A new, empty process has taken a task's place. The leader learns of it from the next heartbeat.
     pub fn task_started(&mut self, index: u16, incarnation: Incarnation) {
         self.tasks[usize::from(index)] = TaskState { incarnation, resets: 0 };
-        let store = self.welcome.iter().map(|welcome| ToTask::Store(welcome.store.clone()));
+        let store = self.welcome.iter().map(|welcome| ToTask::Store(welcome.store.clone(), welcome.identity));
         let epochs =
             self.executor.epochs().map(|(workspace, epoch)| ToTask::Enter(workspace, epoch, Vec::new()));
         self.outputs.extend(store.chain(epochs).map(|message| AgentOutput::Task(index, message)));
@@ -470,6 +470,7 @@ mod tests {
             term,
             machine,
             store,
+            identity: None,
             leader,
             masters
         }));

@@ -175,7 +175,10 @@ impl Task {
             self.catch_up();
         }
         match message {
-            ToTask::Store(store) => self.outputs.push(TaskOutput::UseStore(store)),
+            ToTask::Store(store, identity) => {
+                self.outputs.push(TaskOutput::UseStore(store));
+                self.expect_store(identity);
+            }
             ToTask::Reset => {
                 // What is held is from the lost leader, and must be dealt with before the answer.
                 while !self.undoing.is_empty() {
@@ -394,11 +397,15 @@ impl Task {
         }
     }
 
-    fn begin_chore(&mut self, order: ChoreOrder) {
-        let shard = (order.workspace, order.shard);
-        if let Some(store) = order.store.filter(|&store| self.store.replace(store) != Some(store)) {
+    fn expect_store(&mut self, identity: Option<StoreIdentity>) {
+        if let Some(store) = identity.filter(|&store| self.store.replace(store) != Some(store)) {
             self.outputs.push(TaskOutput::ExpectStore(store));
         }
+    }
+
+    fn begin_chore(&mut self, order: ChoreOrder) {
+        let shard = (order.workspace, order.shard);
+        self.expect_store(order.store);
         let may_preload = matches!(&order.chore, Chore::Import(order) if order.preloaded_rows().is_some());
         let room =
             may_preload.then(|| self.room_for_preloads().saturating_sub(self.chores.preloaded_bytes()));

@@ -13,7 +13,6 @@
 //! Fences are never deleted, since a deleted one could be created again. `tests/fence_model` checks these rules.
 
 pub mod head;
-pub(super) mod identity;
 pub(super) mod masters;
 pub(super) mod regression;
 pub mod state;
@@ -49,12 +48,12 @@ pub(in crate::durability) struct FencedWrite {
 /// Leaves the store to the cluster that has claimed a later token. If that was only this leader's successor, the record never
 /// commits.
 ///
-/// Rule: a cluster that has been fenced out claims no token again.
+/// Rule: a cluster that has been fenced out claims no token again, unless a backup brought that fence and another has replaced it.
 pub(in crate::durability) fn yield_store(cx: &mut Context) {
     tracing::error!("a later leader has fenced the checkpoint store, so this one writes no more");
     cx.record(Change::FencedOut);
     cx.fence.state = State::Lost { was_checked: cx.fence.is_checked() };
-    cx.store_error = cx.fence.error();
+    cx.store_error = cx.store_refusal();
 }
 
 /// Hands over to a new coordinator, once the changes so far are durable. This one decides nothing more.

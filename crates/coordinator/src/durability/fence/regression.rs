@@ -14,7 +14,16 @@ use crate::context::Context;
 impl Context {
     /// Why nothing can be written to the store, however well it answers.
     pub fn store_refusal(&self) -> Option<String> {
-        self.fence.error().or_else(|| self.ledger.lives.regression().map(|_| GONE_BACK.into()))
+        let advice = if self.was_fenced_out_by_backup() { TRIED_OUT } else { "" };
+        self.fence
+            .error()
+            .map(|why| why + advice)
+            .or_else(|| self.ledger.lives.regression().map(|_| GONE_BACK.into()))
+    }
+
+    /// Whether the other cluster's fence was there when this one came to the store's present life. That says nothing of a later life.
+    pub(in crate::durability) fn was_fenced_out_by_backup(&self) -> bool {
+        self.ledger.is_fenced_out && self.ledger.lives.has_only_followed() && self.ledger.log_version() >= 12
     }
 
     /// Rule: nothing is written to a store that has gone back, and no live shard is given up for what it holds.
@@ -26,6 +35,8 @@ impl Context {
     }
 }
 
+const TRIED_OUT: &str =
+    ". If that only tried out the backup which was put back, put back one that no other cluster has opened";
 const GONE_BACK: &str = "it has gone back to an earlier state, as when a backup is copied over it, and is left untouched. \
      Run `stepwise store put-back BACKUP --store STORE`, where BACKUP may be the store itself, or else bring the real store back";
 

@@ -22,7 +22,7 @@ use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::{VariableId, WorkspaceId};
 
 use super::missing::{self, record_comparison};
-use super::salvage::{Salvage, may_lack_later_checkpoint};
+use super::salvage::{Salvage, may_lack_checkpoint};
 use crate::context::Context;
 use crate::durability::fence::regression::note_regression;
 use crate::durability::garbage::collector::Collector;
@@ -274,7 +274,7 @@ impl Inspector {
         if flaw.is_some() {
             self.answer_saves(cx, candidate.metadata.serial, flaw.as_deref());
         }
-        let (stage, call) = if flaw.is_some() || may_lack_later_checkpoint(cx.state(self.id)) {
+        let (stage, call) = if flaw.is_some() || may_lack_checkpoint(cx.state(self.id)) {
             self.forget_proof(collector);
             let salvage = Salvage::new(cx.state(self.id), files);
             let Some(backup) = backup.filter(|_| !salvage.is_settled()) else {
@@ -327,7 +327,7 @@ impl Inspector {
         needs_manifest: bool,
     ) -> Option<Republish> {
         self.failed_reads = 0;
-        let has_kept = salvage.keep_best(cx, self.id);
+        let has_kept = salvage.keep_found(cx, self.id);
         let fallback = salvage.choose_fallback(cx.state(self.id), files);
         self.set_repair(cx, Repair::Owed(fallback));
         self.forget_proof(collector);

@@ -3,6 +3,7 @@
 mod claim;
 mod failed_reads;
 mod histories;
+pub(super) mod identity;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

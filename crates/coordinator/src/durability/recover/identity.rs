@@ -11,8 +11,9 @@ use stepwise_ledger::lives::LifeEdit;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{StoreId, StoreIdentity};
 
-use super::resign;
 use crate::context::Context;
+use crate::durability::fence::resign;
+use crate::durability::replies::memos::Memos;
 use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::StoreCallId;
 use crate::store_jobs::{StoreCall, StoreOutput};
@@ -35,14 +36,13 @@ impl Identification {
     }
 
     /// Says whether the store's identity is known. It asks for that if not, or if the store is failing, as one in a new life does.
-    pub fn advance(&mut self, cx: &mut Context) -> bool {
+    pub fn advance(&mut self, cx: &mut Context, memos: &Memos) -> bool {
         let is_known = cx.ledger.store.is_some();
         let is_failing = cx.store_error.is_some() || cx.audit.failure().is_some();
-        if (!is_known || is_failing && !cx.ledger.is_fenced_out)
-            && self.call.is_none()
-            && cx.now >= self.retry_at
-        {
-            let call = if is_known {
+        let may_follow = !cx.ledger.is_fenced_out || cx.was_fenced_out_by_backup();
+        let is_due = if is_known { is_failing && may_follow } else { !memos.is_too_soon(cx.now) };
+        if is_due && self.call.is_none() && cx.now >= self.retry_at {
+            let call = if is_known || memos.objection(cx, None).is_some() {
                 StoreCall::ReadIdentity
             } else {
                 StoreCall::Identify(StoreId(cx.leadership.seed))
@@ -58,13 +58,25 @@ impl Identification {
     }
 
     /// Says whether this call has made the identity known.
-    pub fn heard(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) -> bool {
+    pub fn heard(
+        &mut self,
+        cx: &mut Context,
+        memos: &Memos,
+        call: StoreCallId,
+        answer: &StoreResult,
+    ) -> bool {
         if self.call.take_if(|asked| *asked == call).is_none() {
             return false;
         }
         self.retry_at = cx.now + STORE_RETRY;
-        let &Ok(StoreOutput::Identified(Some(StoreIdentity { store, life }))) = answer else { return false };
+        let &Ok(StoreOutput::Identified(found)) = answer else { return false };
         let is_first = cx.ledger.store.is_none();
+        if let Some(why) = memos.objection(cx, found.map(|it| it.store)).filter(|_| is_first) {
+            tracing::warn!(why, "the checkpoint store is refused");
+            cx.store_error = Some(why);
+            return false;
+        }
+        let Some(StoreIdentity { store, life }) = found else { return false };
         if is_first {
             cx.record(Change::Store(store));
         }
@@ -72,6 +84,9 @@ impl Identification {
         if let Some(life) =
             life.filter(|&life| cx.ledger.store == Some(store) && cx.ledger.lives.is_new(life))
         {
+            if cx.was_fenced_out_by_backup() {
+                cx.record(Change::Unfenced);
+            }
             cx.record(Change::Life(LifeEdit::Begun(life)));
             if Probe::BackupWasPutBack.hit_if(!is_first) {
                 tracing::warn!("a backup of the checkpoint store has been put back");
