@@ -24,6 +24,7 @@ impl Selection {
             |name: &str| patterns.is_empty() || patterns.iter().any(|pattern| pattern.matches(name));
         let is_chosen = |variable: &Variable| {
             (is_named(&variable.name) || table_indexed_by(state, variable).is_some_and(is_named))
+                && !variable.name.starts_with(STAND_IN)
                 && !(self.weights_only && is_only_for_training(state, variable))
         };
         state.variables.values().filter(|saved| is_chosen(&saved.declaration.variable)).collect()
@@ -50,6 +51,8 @@ fn table_indexed_by<'a>(state: &SavedState, index: &'a Variable) -> Option<&'a s
         .then_some(name)
 }
 
+/// How the name of a grown copy begins, until it has replaced its table. A program that is killed meanwhile leaves one behind.
+const STAND_IN: &str = "~growing-";
 /// The last parts of the names that the package's optimizers give their state for a variable `NAME`, and of its other records about that.
 const STATE: [&str; 7] =
     ["momentum", "adagrad", "row_adagrad", "adam_m", "adam_v", "adam_steps", "has_changed"];

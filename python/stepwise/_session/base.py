@@ -42,7 +42,7 @@ from stepwise._session.records import (
 from stepwise._session.snapshot import ALL_ROWS, Rows, Snapshot, span_of
 from stepwise._session.step import CompiledStep, after_creating
 from stepwise._session.uploads import Assignment
-from stepwise.errors import Error, InvalidRequest, Loss, StepsLost
+from stepwise.errors import Error, InvalidRequest, Loss, OutcomeUnknown, StepsLost
 from stepwise.keyed import KeyedEmbedding
 
 EXCHANGES = ("direct", "striped", "flat", "nested")
@@ -337,7 +337,10 @@ class Session(Backend):
         elif wanted.factor > 1:
             self._grow(wanted)
         if wanted.factor > 1:
-            self.save()
+            try:
+                self.save()
+            except Error as error:
+                raise OutcomeUnknown(f"{info.name!r} has grown, but that is not saved: {error}") from error
 
     @staged
     def export(
@@ -358,7 +361,8 @@ class Session(Backend):
             variables = {name_of(variable): variable for variable in variables}
 
         def export_from(snapshot: Snapshot) -> None:
-            wanted = {info.name: info.name for info in snapshot.variables} if variables is None else variables
+            names = [it.name for it in snapshot.variables if not growth.stands_in_for(it.name)]
+            wanted = {name: name for name in names} if variables is None else variables
             chosen = {key: find(snapshot.variables, name_of(variable)) for key, variable in wanted.items()}
             held = {info.name: info for info in snapshot.variables}
             indexes = {

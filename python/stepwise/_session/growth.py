@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+import secrets
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,8 @@ from stepwise._session.records import VariableInfo
 from stepwise.init import REPEAT, from_checkpoint
 
 _MOST_FACTOR = 4096
+_STAND_IN = "~growing-"
+"""How the name of a stand-in begins. Exports leave such variables out."""
 
 
 class Growth(NamedTuple):
@@ -26,6 +29,8 @@ class Growth(NamedTuple):
     variables: list[VariableInfo]
     factor: int
     reserved: int
+    word: str
+    """Tells this growth's stand-ins from every other variable."""
 
     def shape(self, info: VariableInfo) -> tuple[int, ...]:
         return (self.reserved + (info.shape[0] - self.reserved) * self.factor, *info.shape[1:])
@@ -41,7 +46,7 @@ class Growth(NamedTuple):
 
     def stand_in(self, name: str) -> str:
         """What a grown variable is called until it takes the old one's place."""
-        return f"~{name}"
+        return f"{_STAND_IN}{self.word}/{name}"
 
     def declare_stand_ins(self, workspace: str, checkpoint: str, owner: str | None) -> list[Variable]:
         graph, made = Graph(), list[Variable]()
@@ -54,6 +59,11 @@ class Growth(NamedTuple):
                     graph.variable(name, self.shape(info), info.dtype, init, self.shards(info), copies=copies)
                 )
         return [it._used_as("Unknown") for it in made]
+
+
+def stands_in_for(name: str) -> str | None:
+    """The variable that this one was made to replace, if it is the stand-in of any growth."""
+    return name.partition("/")[2] if name.startswith(_STAND_IN) else None
 
 
 def reserve_of(table: VariableInfo, record: np.ndarray | None, given: int | None) -> int:
@@ -80,6 +90,7 @@ def plan(table: VariableInfo, variables: list[VariableInfo], factor: int, reserv
         [table, *by_row, *by_bucket],
         as_int(factor, operation, "the factor", range(1, _MOST_FACTOR + 1)),
         as_int(reserved, operation, "reserve", range(1 if by_bucket else table.shape[0])),
+        secrets.token_hex(4),
     )
 
 

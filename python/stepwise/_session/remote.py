@@ -24,7 +24,7 @@ from stepwise._session.budgets import staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import ends_within
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
-from stepwise._session.growth import Growth
+from stepwise._session.growth import Growth, stands_in_for
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import (
     BegunLoop,
@@ -327,8 +327,9 @@ class RemoteSession(Session):
         stand_ins = {info.name: wanted.stand_in(info.name) for info in wanted.variables}
 
         def drop_stand_ins() -> None:
-            for name in {info.name for info in self.variables()}.intersection(stand_ins.values()):
-                self._drop(name)
+            for info in self.variables():
+                if stands_in_for(info.name) in stand_ins:
+                    self._drop(info.name)
 
         # A growth that was cut short may have left some.
         drop_stand_ins()
@@ -337,7 +338,7 @@ class RemoteSession(Session):
             made = wanted.declare_stand_ins(self.workspace, checkpoint.id, self._owner)
             self.compile([variable[np.zeros(0, np.int64)] for variable in made])
             control.replace(self._connection, checkpoint.id, stand_ins)
-        except Error:
+        except BaseException:
             with contextlib.suppress(Error):
                 drop_stand_ins()
             raise
