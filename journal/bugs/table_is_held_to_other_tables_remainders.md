@@ -1,9 +1,9 @@
 # A table is held to other tables' remainders
 
-**Still open.** (other) With `ids % sizes` for several fields at once, changing the size of one field's table is refused. Take each field's remainder by itself.
-
-**Found by** the independent test pass on the fixes of tables, at `a906cb40`. `dd8ab6c7` did not have it. No fix has been tried.
+**Found by** the independent test pass on the fixes of tables, at `a906cb40`. `dd8ab6c7` did not have it.
 
 **Cause.** `id_sources` gives every element of a vector of moduli to each table, and 9cf7351b records bare remainders.
 
-**Test.** The one marked with this name in `tests/open_bugs/test_open_tables.py`.
+**Fix.** A vector of sizes is not recorded. A remainder for only some rows is recorded as it is, and does not keep them from growing.
+
+**Test.** In `tests/cluster/test_table_records.py`.

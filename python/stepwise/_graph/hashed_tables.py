@@ -87,7 +87,7 @@ def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Ha
     found = {(names[value], it) for value, it in columns.items() if value in values}
     is_hashed = has_hash or bool(found)
     # A bare remainder of a feature is its hash, unless the table has a proper one.
-    found |= {  # type: ignore[misc]
+    found |= {
         (of, Hash(it, 0, False, is_bare)) for it, of, is_bare in moduli if it > 0 and is_bare != is_hashed
     }
     return is_hashed or any(it.buckets == len(table) for _, it in found), found

@@ -1,8 +1,7 @@
-"""Open bugs of tables and of their warm starts."""
+"""What a workspace records of its tables refuses wrong programs, and no right one."""
 
 import numpy as np
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
@@ -28,33 +27,29 @@ def train_by_key(session, init=None):
     session.save()
 
 
-@known_issue("upgraded_table_by_key_needs_its_retired_source")
 def test_an_upgraded_table_outlives_its_source(nights):
     monday, tuesday = nights
     train_by_key(monday)
     train_by_key(tuesday, sw.init.warm("monday"))
     # The last release made neither.
-    for name in "items/reused", "items/adagrad/resets":
+    for name in "items/taken", "items/adagrad/resets":
         tuesday.drop(name)
     monday.drop_workspace()
-    expect_fixed(not (error := error_of(train_by_key, tuesday, sw.init.warm("monday"))), error)
+    assert not error_of(train_by_key, tuesday, sw.init.warm("monday"))
 
 
-@known_issue("sound_state_of_a_table_by_key_is_called_stale")
 def test_state_is_not_stale_because_a_count_began_afresh(nights):
     train_by_key(nights[0])
     error = error_of(train_by_key, nights[1], sw.init.warm("monday", new="*/admitted"))
-    expect_fixed(not error, error)
+    assert not error, error
 
 
-@known_issue("normalized_plain_table_starts_from_one_by_key")
 def test_a_scaled_plain_table_cannot_start_from_one_by_key(nights):
     train_by_key(nights[0])
     table = sw.Graph(init=sw.init.warm("monday")).variable("items", (64, 2))
-    expect_fixed(error_of(nights[1].compile, (table * 2)[np.arange(8)]), "it was accepted")
+    assert error_of(nights[1].compile, (table * 2)[np.arange(8)]), "it was accepted"
 
 
-@known_issue("dropped_variable_starts_again_from_a_names_old_checkpoint")
 def test_a_dropped_variable_does_not_start_from_what_a_name_was(nights):
     source, session = nights
 
@@ -70,10 +65,9 @@ def test_a_dropped_variable_does_not_start_from_what_a_name_was(nights):
     source.write(w, 2)
     source.keep(source.save(), "best", replace=True)
     session.drop("teacher")
-    expect_fixed(error_of(teacher) or teacher() == 2, "it has the old values")
+    assert error_of(teacher) or teacher() == 2, "it has the old values"
 
 
-@known_issue("table_is_held_to_other_tables_remainders")
 def test_one_fields_table_grows_beside_another(nights):
     def train(session, sizes, init=None):
         ids = (g := sw.Graph(init=init)).input("ids", (None, 2), "int64") % np.array(sizes)
@@ -83,10 +77,9 @@ def test_one_fields_table_grows_beside_another(nights):
 
     train(nights[0], [100, 30])
     error = error_of(train, nights[1], [100, 60], sw.init.warm("monday", moved={"field1": "repeat"}))
-    expect_fixed(not error, error)
+    assert not error, error
 
 
-@known_issue("new_is_refused_before_its_variable_is_declared")
 def test_a_body_trains_before_its_new_head_is_declared(nights):
     def train():
         w = (g := sw.Graph(init=sw.init.warm("monday", new="head"))).variable("w", ())
@@ -95,4 +88,4 @@ def test_a_body_trains_before_its_new_head_is_declared(nights):
 
     nights[0].write(sw.Graph().variable("w", ()), 1)
     nights[0].save()
-    expect_fixed(not (error := error_of(train)), error)
+    assert not error_of(train)
