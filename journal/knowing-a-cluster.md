@@ -11,8 +11,8 @@ Only the store can tell it anything.
 |---|---|
 | Agents refuse a new cluster | Too late: the store is fenced by then |
 | A file of members beside the fences | It would be written outside the fence's rules, even to a store that must be left alone |
-| A new field in the fence | Earlier releases refuse unknown fields, and would lose the fence's lineage |
-| The fence's address lists all the masters, as a cluster's address does elsewhere | Kept. Every release decodes it, and it is written only from log version 12 on |
+| A new field in the fence | It would do as well. It was passed over in the wrong belief that a longer address needs no new format |
+| The fence's address lists all the masters, as a cluster's address does elsewhere | Kept. Such a fence is in format 8, and is written only from log version 12 on, so no older master meets one |
 
 A fence cannot be rewritten, so the leader hands over to a new coordinator when its fence names none of its fellows. Doing that at every change would restart the steps twice in each
 replacement. A master that is added while the store is away is named only once it is back.

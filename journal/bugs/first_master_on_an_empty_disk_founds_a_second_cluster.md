@@ -8,4 +8,4 @@
 
 **Test.** `test_a_first_master_on_an_empty_disk_waits_for_those_that_were_added` in `tests/cluster/test_operating.py`.
 
-**Cost.** Going from one master to several, or back, restarts the running steps once.
+**Cost.** Going from one master to several, or back, restarts the running steps once. A fence that names several masters is in store format 8.

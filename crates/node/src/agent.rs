@@ -207,7 +207,9 @@ impl AgentProcess {
         let now = Instant::now();
         if self.notice.has_just_come(now) {
             self.report(Report::Leaving);
-            self.agent.give_notice(self.notice.length);
+        }
+        if let Some(time_left) = self.notice.reminder(now) {
+            self.agent.give_notice(time_left);
             self.speak();
         }
         if self.notice.is_over(now, self.reports.is_some(), self.slack.factor()) {

@@ -7,16 +7,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use signal_hook::consts::SIGTERM;
-use stepwise_protocol::control::Report;
+use stepwise_protocol::control::{Backlog, Report};
 
 /// An agent that has been given notice waits no longer than this for a leader, times the cluster's slack. The whole cluster is
 /// most likely being stopped.
 const LEADER_AWAITED: Duration = Duration::from_secs(3);
 
 pub(super) struct Notice {
-    pub length: Duration,
+    length: Duration,
     is_signalled: Arc<AtomicBool>,
     given_at: Option<Instant>,
+    reminded_at: Option<Instant>,
     /// When the agent last had a leader, if it ever has.
     led_at: Option<Instant>,
     ready_file: Option<PathBuf>,
@@ -40,6 +41,7 @@ impl Notice {
             length,
             is_signalled: catch_sigterm()?,
             given_at: None,
+            reminded_at: None,
             led_at: None,
             ready_file,
             is_ready: false,
@@ -63,6 +65,15 @@ impl Notice {
             self.set_ready(false);
         }
         has_come
+    }
+
+    /// The rest of the notice, whenever the tasks are due to be told it. They answer with their backlogs.
+    pub fn reminder(&mut self, now: Instant) -> Option<Duration> {
+        let time_left = self.length.saturating_sub(now - self.given_at?);
+        self.reminded_at.is_none_or(|at| now - at >= Backlog::EVERY).then(|| {
+            self.reminded_at = Some(now);
+            time_left
+        })
     }
 
     /// Whether the agent must stop without the leader's word.

@@ -19,6 +19,7 @@ use crate::cluster::faults::Fault;
 use crate::cluster::members::Machine;
 use crate::cluster::waves;
 use crate::context::Context;
+use crate::context::namesakes::host_of;
 use crate::io::{ConnectionId, Effect};
 
 /// Agents report a cut only while a plan crosses it, so it is forgotten, and may be tried again, after this.
@@ -267,7 +268,8 @@ impl Coordinator {
     fn enrol(&mut self, known: Option<MachineId>, join: &Join) -> MachineId {
         let (spare, presence) = (join.spare, Presence::Present);
         let before = known.map(|id| self.cx.ledger.machines[id.index()].agents.clone()).unwrap_or_default();
-        let agents = before.held_by(join.incarnation);
+        let mut agents = before.held_by(join.incarnation);
+        agents.host = (self.cx.ledger.log_version() >= 12).then(|| host_of(&join.address).into());
         if let Some(id) = known {
             let entry = &self.cx.ledger.machines[id.index()];
             if entry.tasks == join.tasks {

@@ -222,7 +222,7 @@ fn a_drained_machine_stays_so_though_it_returns_with_other_memory() {
 #[test]
 fn an_agent_on_another_host_waits_out_the_grace_of_a_silent_machine_that_has_an_only_copy() {
     let elsewhere = |join: &mut Join| join.address = "elsewhere:1".into();
-    for (copies, has_election) in [(1, false), (2, false)] {
+    for (copies, has_election) in [(1, false), (1, true), (2, false)] {
         let (mut world, _) = trained(2, copies);
         world.agents[PARAMETER].is_silent = true;
         world.pass(seconds(8));

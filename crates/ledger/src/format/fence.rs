@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::{ClusterId, Term};
 
-use super::{Flaw, decode, encode};
+use super::{Flaw, USUAL_VERSION, VERSION, decode, encode_in};
 use crate::lineage::{Holder, Lineage, Tenure};
 use crate::manifest::{Serial, Token};
 
@@ -11,7 +11,7 @@ use crate::manifest::{Serial, Token};
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct StoredFence {
-    /// Its address, which the other masters' may follow, with commas between.
+    /// Its address. Since version 8 the other masters' may follow, with commas between.
     leader: String,
     term: u64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -36,7 +36,8 @@ pub fn encode_fence(leader: &str, term: Term, lineage: &Lineage) -> Vec<u8> {
         bootstrap: holder.bootstrap,
     };
     let lineage = lineage.tenures.iter().map(store).collect();
-    encode("fence", &StoredFence { leader: leader.into(), term: term.0, lineage })
+    let version = if leader.contains(',') { VERSION } else { USUAL_VERSION };
+    encode_in(version, "fence", &StoredFence { leader: leader.into(), term: term.0, lineage })
 }
 
 /// Gives the address of the leader that claimed this token, and the token's lineage.

@@ -429,3 +429,12 @@ fn a_manifest_that_contradicts_itself_is_refused() {
         assert!(decode_manifest(&encode_manifest(&metadata, metadata.committed)).is_err());
     }
 }
+
+#[test]
+fn a_fence_is_in_version_8_only_if_it_names_several_masters() {
+    for (masters, version) in [("a:1", 7), ("a:1,b:1", 8)] {
+        let fence = encode_fence(masters, Term(4), &Lineage::unknown(Token(9)));
+        assert!(fence.starts_with(format!("stepwise fence {version} ").as_bytes()));
+        assert_eq!(decode_fence(Token(9), &fence).unwrap().0, masters);
+    }
+}

@@ -226,9 +226,11 @@ impl Task {
             ToTask::Stream(from, message) => {
                 let pace = (self.now(), self.executor.thresholds().copied_bytes);
                 self.outputs.extend(self.streams.hear(from, message, &mut self.shards, pace));
-                self.outputs.extend(self.streams.report_backlog(&self.shards, pace.0));
             }
-            ToTask::Notice(length) => self.streams.must_end_by(self.now().saturating_add(length)),
+            ToTask::Notice(time_left) => {
+                let now = self.now();
+                self.outputs.extend(self.streams.hear_notice(time_left, &self.shards, now));
+            }
         }
     }
 

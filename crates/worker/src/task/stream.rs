@@ -36,8 +36,7 @@ pub(super) struct Streams {
     /// The passes that it has yet to send the end of.
     outgoing: BTreeMap<StreamId, Outgoing>,
     window: Window,
-    /// When the machine's notice ends, if it has been given one.
-    deadline: Option<Duration>,
+    has_notice: bool,
     /// Since when the pieces that arrive have been counted for the next [`Backlog`], and their bytes.
     delivered: Option<(Duration, usize)>,
 }
@@ -72,7 +71,13 @@ struct Ending {
 impl Default for Streams {
     fn default() -> Self {
         let window = Window::new(QUEUE_DELAY, WINDOW_BYTES);
-        Self { incoming: BTreeMap::new(), outgoing: BTreeMap::new(), window, deadline: None, delivered: None }
+        Self {
+            incoming: BTreeMap::new(),
+            outgoing: BTreeMap::new(),
+            window,
+            has_notice: false,
+            delivered: None,
+        }
     }
 }
 
@@ -86,22 +91,24 @@ impl Streams {
     }
 
     pub(super) fn clear(&mut self) {
-        *self = Self { deadline: self.deadline, ..Self::default() };
+        *self = Self { has_notice: self.has_notice, ..Self::default() };
     }
 
-    pub(super) fn must_end_by(&mut self, deadline: Duration) {
-        (self.deadline, self.delivered) = (Some(deadline), None);
-    }
-
-    /// Says now and then what is still to be sent, if the machine has been given notice.
-    pub(super) fn report_backlog(&mut self, shards: &Shards, now: Duration) -> Option<TaskOutput> {
-        let time_left = self.deadline?.saturating_sub(now);
+    /// Takes a reminder of the machine's notice, and says what is still to be sent.
+    pub(super) fn hear_notice(
+        &mut self,
+        time_left: Duration,
+        shards: &Shards,
+        now: Duration,
+    ) -> Option<TaskOutput> {
+        self.has_notice = true;
         if self.outgoing.is_empty() {
             self.delivered = None;
             return None;
         }
         let (since, bytes) = *self.delivered.get_or_insert((now, 0));
-        (now.saturating_sub(since) >= Backlog::EVERY && bytes > 0).then(|| {
+        // Reminders that were held up come together.
+        (now.saturating_sub(since) >= Backlog::EVERY / 2).then(|| {
             self.delivered = Some((now, 0));
             let unsent_bytes = shards.values().map(|shard| shard.unsent_bytes() as u64).sum();
             let bytes_a_second = (bytes as f64 / (now - since).as_secs_f64()) as u64;
@@ -192,7 +199,7 @@ impl Streams {
             let (number, ends_pass, exact) = (outgoing.sent, next.is_none(), exact.zip(since));
             let piece = StreamMessage::Piece { stream, tensors, number, ends_pass, exact };
             let send = TaskOutput::Agent(FromTask::Stream(to, piece));
-            let gives_way = is_of_first_pass && self.deadline.is_none();
+            let gives_way = is_of_first_pass && !self.has_notice;
             pieces.push(if gives_way { TaskOutput::Bulk(Box::new(send)) } else { send });
             outgoing.sent += 1;
             outgoing.in_flight.push_back(bytes);
@@ -367,11 +374,12 @@ mod tests {
                 base: None,
             };
             streams.hear(TaskId { machine: MachineId(0), index: 0 }, arrived, &mut shards, (now, 1 << 16));
-            (matches!(pieces[0], TaskOutput::Bulk(_)), streams.report_backlog(&shards, now))
+            (
+                matches!(pieces[0], TaskOutput::Bulk(_)),
+                streams.hear_notice(Duration::from_secs(10) - now, &shards, now),
+            )
         };
         assert_eq!(ask(&mut streams, 0), (true, None));
-        streams.must_end_by(Duration::from_secs(10));
-        assert_eq!(ask(&mut streams, 1), (false, None));
         let (false, Some(TaskOutput::Agent(FromTask::Backlog(backlog)))) = ask(&mut streams, 2) else {
             panic!()
         };
