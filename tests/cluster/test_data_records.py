@@ -280,6 +280,17 @@ def test_a_plain_merge_is_recognized_though_all_its_rows_are_common(tmp_path):
             train_on_tables(session, tmp_path, {"all": pa.concat_tables(hours.values())})
 
 
+@known_issue("common_rows_sorted_among_new_ones_are_trained_on_again")
+def test_and_so_is_a_sorted_one(tmp_path):
+    random, report = np.random.default_rng(0), None
+    old, new = (pa.table({"user": random.integers(400, size=20_000)}) for _ in range(2))
+    with sw.serial() as session:
+        train_on_tables(session, tmp_path, {"old": old})
+        with contextlib.suppress(sw.InvalidRequest):
+            report = train_on_tables(session, tmp_path, {"all": pa.concat_tables([old, new]).sort_by("user")})
+    expect_fixed(report is None, "the old rows were trained on again")
+
+
 @known_issue("days_that_hardly_differ_are_refused_as_copies")
 def test_a_day_that_differs_from_the_last_only_in_a_few_late_rows_is_no_copy(tmp_path):
     report, days = None, [pa.table({"user": USERS, "label": np.arange(20_000) == it}) for it in (7000, 9000)]
