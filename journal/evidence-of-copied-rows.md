@@ -24,5 +24,5 @@ So a run is back, but of up to 4,096 whole rows, and only if its start is no str
 
 **What stays.** [Days that differ in none of the sampled rows are refused](bugs/days_that_hardly_differ_are_refused_as_copies.md). A file with no rare row that is sorted among new rows passes, beside its original or with `files_expire`.
 
-**Cost.** The client reads two columns and the first 4,096 rows of every new file, where it read one column, and only if a file had gone. Of a file of 40 columns that was 10% with 50 row groups, and 45% with five.
+**Cost.** The client reads two columns and the first 4,096 rows of every new file, where it read one column, and only if a file had gone. Of a file of 40 columns that was 10% with 50 row groups, and 45% with five, where it had been under 10%.
 An entry grows from 22 words to 42. The old samples cannot be compared with the new, so files that are still there are sampled again, and those that had gone are known only by their footers.

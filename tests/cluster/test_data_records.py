@@ -185,6 +185,32 @@ def test_the_records_of_release_0_3_open(workspace, tmp_path, target):
     assert train(workspace(), tmp_path, 1, init=sw.init.warm(old.workspace)) == train(old, tmp_path) == [1, 1]
 
 
+def test_a_merge_is_not_missed_for_want_of_that_releases_samples(tmp_path):
+    parts = [tmp_path / f"row-{row}.parquet" for row in range(ROWS)]
+    for row, part in enumerate(parts):
+        write(part, {"id": [row]})
+    with sw.serial() as source, sw.serial() as old:
+        train(source, tmp_path)
+        # That release reads these words as a ledger of one word, and fails.
+        assert source.read("train/files0")[:2].tolist() == [1, 9]
+        as_release_0_3_wrote(old, source, "train")
+        write(tmp_path / "all.parquet", {"id": range(ROWS + 1)})
+        with pytest.raises(sw.InvalidRequest, match="an earlier release read"):
+            sw.fit(*night(old, tmp_path / "all.parquet", only_new=True, files_expire=True))
+
+
+@known_issue("renamed_dataset_forgets_its_sources_files")
+def test_a_renamed_dataset_knows_its_sources_files_on_a_later_night(tmp_path):
+    with sw.serial("source") as source, sw.serial() as session:
+        data = sw.data.parquet(g := sw.Graph(), "old", add(tmp_path, 0), {"id": "int64"}, 10)
+        seen = g.variable("seen", MOST_FILES * ROWS, "int64")
+        sw.fit(source.compile(updates=seen.scatter_add(data.batch()["id"], 1)), data)
+        sw.fit(*night(session, add(tmp_path, 1) / "1.parquet", init=sw.init.warm("source"), only_new=True))
+        with contextlib.suppress(sw.InvalidRequest):
+            train(session, tmp_path)
+        expect_fixed(passes(session) == [1, 1], "the source's file was trained on again")
+
+
 def test_no_file_leaves_a_pass_that_goes_on(workspace, tmp_path):
     step, data = night(session := workspace(), add(tmp_path, 0, 1, 2), only_new=True)
     sw.fit(step, data, steps=9)

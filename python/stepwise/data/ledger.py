@@ -22,7 +22,11 @@ PAGE = 1024
 """The int64 words in the first of the variables. Each later one has twice as many as the one before."""
 _LARGEST_PAGE = 128 * PAGE
 """They stop growing at this many. A file takes seven, and its sample."""
-_FORMAT, _HEADER = 3, 11
+_FORMAT, _HEADER = 3, 13
+_GUARD = [1, 9]
+"""The first two words. Release 0.3 takes an unknown format there for no ledger, but fails on these."""
+OLD_SAMPLES = (0,)
+"""Stands for the sampled columns of a ledger whose samples were those of release 0.3."""
 _SAMPLE_WORDS_BY_OLD_FORMAT, _OLD_HEADER = {1: 0, 2: 16}, 8
 """Release 0.3 wrote these, in pages of one size. Its samples cannot be compared with today's."""
 
@@ -92,9 +96,9 @@ class Ledger(NamedTuple):
     @staticmethod
     def page_lengths(first_page: np.ndarray) -> dict[str, int]:
         """By the ends of their variables' names."""
-        lengths, left = {"files0": PAGE}, int(first_page[1]) - PAGE
+        lengths, left = {"files0": PAGE}, _format_and_length(first_page)[1] - PAGE
         while left > 0:
-            if first_page[0] == _FORMAT:
+            if _format_and_length(first_page)[0] == _FORMAT:
                 name, length = f"files-{len(lengths)}", min(PAGE << len(lengths), _LARGEST_PAGE)
             else:
                 name, length = f"files{len(lengths)}", PAGE
@@ -105,17 +109,16 @@ class Ledger(NamedTuple):
         """Its pages. The files come last, and new ones after old, so that few pages change."""
         entries = ((*it[:-1], len(it.sample), *it.sample) for it in self.entries)
         body = [word for row in (*self.meanings.items(), self.sampled_columns, *entries) for word in row]
-        header = [_FORMAT, _HEADER + len(body), *self[:4], len(self.meanings), self.is_planned]
-        words = np.array(
-            [*header, len(self.sampled_columns), self.is_partial, self.followed, *body], np.int64
-        )
+        header = [*_GUARD, *self[:4], len(self.meanings), self.is_planned, len(self.sampled_columns)]
+        header += [self.is_partial, self.followed, _FORMAT, _HEADER + len(body)]
+        words = np.array(header + body, np.int64)
         lengths = self.page_lengths(words)
         ends = np.cumsum(list(lengths.values()))
         return dict(zip(lengths, np.split(np.pad(words, (0, ends[-1] - len(words))), ends[:-1]), strict=True))
 
     @staticmethod
     def meanings_in(words: np.ndarray) -> dict[int, int]:
-        """As many as are in these first words. A page has room for 506."""
+        """As many as are in these first words. A page has room for 505."""
         start = _header_length(words)
         pairs = words[start : start + 2 * int(words[6])].tolist() if start else []
         return dict(zip(pairs[::2], pairs[1::2], strict=False))
@@ -126,7 +129,7 @@ class Ledger(NamedTuple):
 
     @staticmethod
     def followed_in(first_page: np.ndarray) -> int:
-        return int(first_page[10]) if first_page[0] == _FORMAT else 0
+        return int(first_page[10]) if _format_and_length(first_page)[0] == _FORMAT else 0
 
     @staticmethod
     def decode(pages: dict[str, np.ndarray]) -> Ledger | None:
@@ -136,8 +139,9 @@ class Ledger(NamedTuple):
             return None
         array = np.concatenate([pages[it] for it in names])
         words = array.tolist()
-        version, length, order, contents, layout, switch, count, is_planned = words[:_OLD_HEADER]
-        sampled, is_partial, followed = words[_OLD_HEADER:header] or (0, 0, 0)
+        version, length = _format_and_length(array)
+        order, contents, layout, switch, count, is_planned = words[2:_OLD_HEADER]
+        sampled, is_partial, followed = words[_OLD_HEADER:header][:3] or (0, 0, 0)
         unused, fixed = _SAMPLE_WORDS_BY_OLD_FORMAT.get(version, 0), len(Entry._fields) - 1
         at, entries = header + 2 * count, []
         columns, at = tuple(words[at : at + sampled]), at + sampled + unused
@@ -145,13 +149,18 @@ class Ledger(NamedTuple):
             end = at + fixed + (1 + words[at + fixed] if version == _FORMAT else 0)
             entries.append(Entry._make([*words[at : at + fixed], tuple(words[at + fixed + 1 : end])]))
             at = end + unused
-        rest = bool(is_planned), columns, bool(is_partial), followed
+        rest = bool(is_planned), OLD_SAMPLES if unused else columns, bool(is_partial), followed
         return Ledger(order, contents, layout, switch, Ledger.meanings_in(array), entries, *rest)
+
+
+def _format_and_length(first_page: np.ndarray) -> list[int]:
+    start = first_page[:2].tolist()
+    return first_page[_HEADER - 2 : _HEADER].tolist() if start == _GUARD else start
 
 
 def _header_length(first_page: np.ndarray) -> int:
     """0 if the page is of no ledger."""
-    version = int(first_page[0])
+    version = _format_and_length(first_page)[0]
     return _HEADER if version == _FORMAT else _OLD_HEADER if version in _SAMPLE_WORDS_BY_OLD_FORMAT else 0
 
 

@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stepwise.data.heritage import Heritage
-from stepwise.data.ledger import Entry, Ledger, Status, hash_of, kind_in, match
+from stepwise.data.ledger import OLD_SAMPLES, Entry, Ledger, Status, hash_of, kind_in, match
 from stepwise.data.samples import Sampler
 from stepwise.data.state import Pass, State
 from stepwise.data.survey import File, Survey, is_mendable, mismatch
@@ -174,6 +174,11 @@ class _Past:
     def refuse_replaced(self) -> None:
         """Refuses any new file while a known one is unaccounted for: no evidence could rule out a merge."""
         missing, new = sum(self.known[index].folder != 0 for index in self._missing), self.new()
+        if missing and new and self.ledger and self.ledger.sampled_columns == OLD_SAMPLES:
+            raise Refusal(
+                f"has new files such as {self.files[new[0]].name} in place of {missing} that an earlier "
+                f"release read, and cannot check them for a compaction of those. {_SAY_WHAT_WAS_READ}"
+            )
         if missing and new and not self._wanted.files_expire:
             raise Refusal(
                 f"has new files such as {self.files[new[0]].name} in place of {missing} that have been read, "
