@@ -7,10 +7,12 @@ import stepwise as sw
 from stepwise._evaluate import replay
 from stepwise.metrics import LogLoss
 
+pytestmark = pytest.mark.filterwarnings("error::UserWarning", "error::RuntimeWarning")
+
 
 def scoring(session):
     g = sw.Graph()
-    weight = g.variable("weight", (), init=-1.0)
+    weight = g.variable("weight", (1,), init=[-1.0])
     session.write(weight, 1.0)
     return session.compile({"logits": g.input("x", (None,)) * weight, "labels": g.input("labels", (None,))})
 
@@ -48,6 +50,19 @@ def test_a_stream_is_seen_whole_though_the_evaluation_starts_again(session, kind
         sw.evaluate(score, kind(train), [LogLoss()], in_flight=1)
 
 
+def test_a_variable_may_have_begun_as_an_array_or_at_random(session):
+    g = sw.Graph()
+    logits = g.variable("given", (2,), init=[-9.0, 9.0]) + g.variable(
+        "drawn", (2,), init=sw.init.normal(std=0.1)
+    )
+    assert (
+        sw.evaluate(session.compile({"logits": logits, "labels": g.constant([0, 1])}), [{}], [LogLoss()])[
+            "log_loss"
+        ]
+        < 0.01
+    )
+
+
 def test_a_variable_that_is_dropped_stays_gone(session):
     score = scoring(session)
     saved = session.save()
@@ -61,7 +76,7 @@ def test_a_variable_that_is_dropped_stays_gone(session):
 def test_one_that_is_made_again_is_not_mixed_with_the_old_one(session):
     def replace():
         session.drop("weight")
-        session.read(sw.Graph().variable("weight", (), init=-1.0))
+        session.read(sw.Graph().variable("weight", (1,), init=-1.0))
 
     report = sw.evaluate(scoring(session), Stream(replace), [LogLoss()], in_flight=1)
     assert report.checkpoint and report["log_loss"] == loss_at(-1)

@@ -2,12 +2,18 @@
 
 import os
 import signal
+import subprocess
+import sys
+import threading
 
 import pytest
+from fit_programs import Crash, crash
+from known_issues import expect_fixed, known_issue
 from signals import send
 from test_fit_callbacks import adding
 
 import stepwise as sw
+from stepwise._session.cancellable import Cancellable
 
 
 def test_finished_loops_that_are_run_again_keep_their_final_saves(session):
@@ -31,6 +37,27 @@ def test_a_loop_that_has_taken_its_name_trains_no_more(session):
     assert session.read("total") == 3
 
 
+def test_an_unfinished_loop_does_not_take_anothers_name_for_its_end(session):
+    train = adding(session, 1)
+    with pytest.raises(Crash):
+        sw.fit(train, 99, 1, seconds=60, name="night", keep="night", on_result=lambda *_: crash())
+    session.save(keep="night")
+    with pytest.raises(sw.CheckpointError, match="is taken"):
+        sw.fit(train, 99, seconds=60, name="night", keep="night")
+
+
+def test_ctrl_c_is_raised_though_it_left_a_wait_without_its_lock():
+    class Interrupted(threading.Condition):
+        def wait(self, _):
+            self.release()
+            raise KeyboardInterrupt
+
+    future = Cancellable()
+    future._condition = Interrupted()
+    with pytest.raises(KeyboardInterrupt):
+        future.result()
+
+
 def test_ctrl_c_just_after_a_batch_was_sent_lets_it_overtake_none(monkeypatch):
     with sw.local(1, 1) as cluster, cluster.session() as session:
         train, leader = adding(session, 1), cluster.leader().pid
@@ -50,3 +77,24 @@ def test_ctrl_c_just_after_a_batch_was_sent_lets_it_overtake_none(monkeypatch):
         os.kill(leader, signal.SIGCONT)
         sw.fit(train, 20)
         assert [int(it.key.rpartition("/")[2]) for it in session.history()] == list(range(20))
+
+
+HANDS_ON = """
+import os, sys, stepwise as sw
+from concurrent.futures import ThreadPoolExecutor
+total = sw.Graph().variable("total", (), "int64")
+bonus = sw.connect(sys.argv[1], "handed", "side").compile(updates=total.add(1000))
+def on_result(index, _):
+    if index == 4:
+        sys.argv[2] == "dies" and os.kill(os.getpid(), 9)
+        ThreadPoolExecutor().submit(bonus.run, key="bonus").result()
+sw.fit(sw.connect(sys.argv[1], "handed", "night").compile(updates=total.add(1)), 10, 1, on_result=on_result)
+"""
+
+
+@known_issue("resumed_fit_leaves_out_a_write_that_its_callback_handed_on")
+def test_a_write_that_a_callback_hands_to_a_thread_outlasts_a_crash(cluster):
+    runs = [subprocess.run([sys.executable, "-c", HANDS_ON, cluster.address, it]) for it in ("dies", "lives")]
+    assert [it.returncode for it in runs] == [-9, 0]
+    with cluster.session("handed") as session:
+        expect_fixed(session.read("total") == 1010, "the write was left out")

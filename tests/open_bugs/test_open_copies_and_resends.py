@@ -69,7 +69,6 @@ def adder(session):
     return session.compile(updates=total.add(counted))
 
 
-@known_issue("cancelled_key_commits_when_its_twin_reconnects")
 def test_a_cancel_holds_for_a_waiting_twin_that_has_to_connect_again(cluster, link):
     def queued(step, count, key):
         future = step.submit({"count": count}, key=key)
@@ -86,10 +85,9 @@ def test_a_cancel_holds_for_a_waiting_twin_that_has_to_connect_again(cluster, li
         for future in endless:
             future.cancel()
         twin.exception()
-        expect_fixed(near.read("total") == 0, "the cancelled step was applied")
+        assert near.read("total") == 0
 
 
-@known_issue("step_refused_once_at_a_new_connection_never_runs_again")
 def test_a_step_runs_again_once_the_limit_that_refused_it_is_lifted(cluster, link):
     with sw.connect(link.address, "w") as session:
         total = sw.Graph().variable("total", (), "int64")
@@ -97,10 +95,9 @@ def test_a_step_runs_again_once_the_limit_that_refused_it_is_lifted(cluster, lin
         sw.allow(cluster.address, limits={"operations": 50})
         link.reset()
         session.variables()
-        step.submit().exception()
+        assert isinstance(step.submit().exception(), sw.LimitExceeded)
         sw.allow(cluster.address)
-        error = step.submit().exception()
-        expect_fixed(error is None, repr(error))
+        assert step.submit().exception() is None
 
 
 def test_a_job_whose_weights_all_have_two_copies_outlasts_its_datasets_machine(cluster, tmp_path):
@@ -151,7 +148,6 @@ def count_up(step, times):
             assert isinstance(error, sw.Unavailable | sw.OutcomeUnknown)
 
 
-@known_issue("open_session_misses_the_loss_when_disks_and_store_go_back")
 def test_an_open_session_is_told_when_the_masters_disks_and_the_store_go_back_together(tmp_path):
     def counter(name):
         count = sw.Graph().variable(name, (), "int64")
@@ -174,5 +170,4 @@ def test_an_open_session_is_told_when_the_masters_disks_and_the_store_go_back_to
         cluster.wait_until_up()
         count_up(counter("b"), 20)
         error = step.submit().exception()
-        expect_fixed(error is not None, "the session went on without its saved steps")
         assert isinstance(error, sw.StepsLost | sw.InvalidRequest)

@@ -62,7 +62,6 @@ def expect_fetches(cluster, meanwhile, tensors=1, size=1, loses_answer=True):
     expect_fixed(error == "None", error)
 
 
-@known_issue("cancelled_step_gets_unavailable_while_later_steps_commit")
 def test_a_step_whose_cancel_went_unanswered_is_not_called_unavailable(cluster):
     watcher = cluster.session("w")
     with session_by_line(cluster, "w", "run") as (session, line):
@@ -75,7 +74,7 @@ def test_a_step_whose_cancel_went_unanswered_is_not_called_unavailable(cluster):
         line.reset()
         assert not any(it.exception() for it in later)
         error = None if cancel.result() else first.exception()
-    expect_fixed(not isinstance(error, sw.Unavailable), repr(error))
+    assert not isinstance(error, sw.Unavailable)
 
 
 @known_issue("small_fetches_expire_after_a_broken_connection")

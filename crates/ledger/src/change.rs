@@ -28,8 +28,7 @@ use super::machines::{MachineEntry, Presence};
 use super::manifest::{Archive, Serial, Token};
 use super::metadata::Metadata;
 use super::packed::Packed;
-use super::saving::SavingEdit;
-use super::sessions::Place;
+use super::saving::{Place, SavingEdit};
 use super::shard_versions::ShardSubset;
 use super::uploads::Upload;
 use super::witnesses::{Activity, Witness};
@@ -231,6 +230,8 @@ pub enum Edit {
     Asked(ShardId),
     /// Drops a variable whose name a copy of it is about to take.
     ReplaceVariable(VariableId),
+    /// A change to what any session is held to when it connects again.
+    Sessions(SessionsEdit),
 }
 
 impl Edit {
@@ -260,7 +261,11 @@ impl Edit {
             // A loop says again that it is running after any loss, and the store learns of it within about a second.
             Self::Loop(..) => false,
             // These matter only to calls that are unanswered, and so are sent again.
-            Self::Epoch | Self::ReservedNumber(_) | Self::Session(..) | Self::TrimFetches(_) => false,
+            Self::Epoch
+            | Self::ReservedNumber(_)
+            | Self::Session(..)
+            | Self::Sessions(_)
+            | Self::TrimFetches(_) => false,
             // A client whose upload has been forgotten is given another folder, or is refused when it names the parts.
             Self::BeginUpload(..) | Self::EndUpload(_) => false,
             // No client hears of these.
@@ -322,6 +327,29 @@ pub enum SessionEdit {
     },
     /// The call is a save with this place in the order, and this is its checkpoint once it has one.
     Save(CallId, Place, Option<Serial>),
+}
+
+/// How far a log went when the masters resumed from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    /// The highest step number that it had given out.
+    pub step: StepNumber,
+    /// Its generation.
+    pub generation: Generation,
+}
+
+/// A hash of a key and its run, but for the key's number, and that number.
+pub type HashedKey = ([u8; 16], u64);
+
+/// A change that concerns any session which connects again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SessionsEdit {
+    /// The masters have resumed, and go on from here with no rollback.
+    Resumed(Horizon),
+    /// This call has been cancelled, and its key with it.
+    Cancelled(HashedKey, SessionId, CallId),
+    /// A program has asked for a cancelled key anew.
+    Renewed(HashedKey),
 }
 
 /// Every variable goes back to a checkpoint, or to its initializer.

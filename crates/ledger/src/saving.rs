@@ -7,12 +7,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::client::{CallId, DamagedPart, SessionId};
 use stepwise_protocol::keeps::Keep;
-use stepwise_protocol::{ShardId, StepNumber, Ticket, VariableId, Version};
+use stepwise_protocol::{Generation, ShardId, StepNumber, Ticket, VariableId, Version};
 
 use super::catalog::SavedState;
 use super::manifest::Serial;
 use super::metadata::Metadata;
-use super::sessions::Place;
 use super::shard_versions::ShardVersions;
 
 /// The workspace between two commits.
@@ -52,6 +51,32 @@ impl Cut {
     /// Follows a reshard, which gave a value a new version. Says whether the state that this cut names is still there.
     pub fn follow(&mut self, variable: VariableId, old: Version, new: Version) -> bool {
         self.versions.get_mut(&variable).is_none_or(|version| std::mem::replace(version, new) == old)
+    }
+}
+
+/// A save's place in the order. To create, drop or grow a variable takes no step, so the step alone does not say it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The generation of the last loss before it.
+    pub last_loss: Generation,
+    /// The last step before it.
+    pub step: StepNumber,
+    /// Every later variable has this id or a higher one.
+    pub next_variable: VariableId,
+    /// How many variables there were.
+    pub variables: usize,
+}
+
+impl Place {
+    /// The present.
+    pub fn of(metadata: &Metadata) -> Self {
+        let Metadata { head, next_variable, ref catalog, .. } = *metadata;
+        Self { last_loss: metadata.last_loss(), step: head, next_variable, variables: catalog.len() }
+    }
+
+    /// This place, but at another step, and with only those of its variables that are among these.
+    pub fn among<'a>(&self, step: StepNumber, variables: impl Iterator<Item = &'a VariableId>) -> Self {
+        Self { step, variables: variables.filter(|&&it| it < self.next_variable).count(), ..*self }
     }
 }
 

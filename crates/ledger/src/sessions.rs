@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::GraphError;
+use stepwise_protocol::Generation;
 use stepwise_protocol::client::{CallId, SessionId};
-use stepwise_protocol::{Generation, StepNumber, VariableId};
 
-use super::change::SessionEdit;
+use super::change::{HashedKey, Horizon, SessionEdit, SessionsEdit};
 use super::manifest::Serial;
-use super::metadata::Metadata;
+use super::saving::Place;
 
 /// The sessions remembered in a workspace. The one that has been idle longest makes room.
 const SESSIONS_KEPT: usize = 4096;
@@ -17,12 +17,20 @@ const SESSIONS_KEPT: usize = 4096;
 const FAILURES_KEPT: usize = 32;
 /// How many of a session's saves are remembered. An older one that is sent again fails, unless it has no name and may take in later steps.
 const SAVES_KEPT: usize = 64;
+/// How many of a workspace's cancelled keys are remembered, so that no call which is sent again runs them.
+const CANCELS_KEPT: usize = 1024;
 
 /// What is remembered of a workspace's most recently active sessions.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sessions {
     traces: BTreeMap<SessionId, Trace>,
     edits: u64,
+    /// That of the last time that the masters resumed, unless a loss has covered whatever lay beyond it.
+    #[serde(default)]
+    horizon: Option<Horizon>,
+    /// Each with the count of edits at its cancel, and the call that was cancelled.
+    #[serde(default)]
+    cancelled: BTreeMap<HashedKey, (u64, SessionId, CallId)>,
 }
 
 /// What one session has left in the log.
@@ -40,39 +48,55 @@ pub struct Trace {
     /// Its latest saves, each with its checkpoint once it has one.
     #[serde(default)]
     saves: BTreeMap<CallId, (Place, Option<Serial>)>,
+    /// That of the first time that the masters resumed since it was last opened.
+    #[serde(default)]
+    horizon: Option<Horizon>,
     last_edit: u64,
-}
-
-/// A save's place in the order. To create, drop or grow a variable takes no step, so the step alone does not say it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
-    /// The generation of the last loss before it.
-    pub last_loss: Generation,
-    /// The last step before it.
-    pub step: StepNumber,
-    /// Every later variable has this id or a higher one.
-    pub next_variable: VariableId,
-    /// How many variables there were.
-    pub variables: usize,
-}
-
-impl Place {
-    /// The present.
-    pub fn of(metadata: &Metadata) -> Self {
-        let Metadata { head, next_variable, ref catalog, .. } = *metadata;
-        Self { last_loss: metadata.last_loss(), step: head, next_variable, variables: catalog.len() }
-    }
-
-    /// This place, but at another step, and with only those of its variables that are among these.
-    pub fn among<'a>(&self, step: StepNumber, variables: impl Iterator<Item = &'a VariableId>) -> Self {
-        Self { step, variables: variables.filter(|&&it| it < self.next_variable).count(), ..*self }
-    }
 }
 
 impl Sessions {
     /// What a session has left in the log, unless it is new or has been forgotten.
     pub fn get(&self, session: SessionId) -> Option<&Trace> {
         self.traces.get(&session)
+    }
+
+    /// The most that a session which connects again can know of this log. If it knows more, the log has lost that.
+    pub fn horizon_of(&self, session: SessionId) -> Option<Horizon> {
+        match self.get(session) {
+            Some(trace) => trace.horizon,
+            // It may have been opened since, and forgotten.
+            None => self.horizon.filter(|_| self.traces.len() < SESSIONS_KEPT),
+        }
+    }
+
+    /// The call that was cancelled under this key, unless a program has asked for the key since.
+    pub fn cancel_of(&self, key: HashedKey) -> Option<(SessionId, CallId)> {
+        self.cancelled.get(&key).map(|&(_, session, call)| (session, call))
+    }
+
+    pub(crate) fn edit_all(&mut self, edit: &SessionsEdit) {
+        self.edits += 1;
+        match *edit {
+            SessionsEdit::Resumed(horizon) => {
+                self.horizon = Some(horizon);
+                self.traces.values_mut().for_each(|trace| _ = trace.horizon.get_or_insert(horizon));
+            }
+            SessionsEdit::Cancelled(key, session, call) => {
+                self.cancelled.insert(key, (self.edits, session, call));
+                if self.cancelled.len() > CANCELS_KEPT
+                    && let Some((&oldest, _)) = self.cancelled.iter().min_by_key(|(_, (at, ..))| *at)
+                {
+                    self.cancelled.remove(&oldest);
+                }
+            }
+            SessionsEdit::Renewed(key) => _ = self.cancelled.remove(&key),
+        }
+    }
+
+    /// Follows a loss that is not exact, of which every session hears.
+    pub(crate) fn forget_horizons(&mut self) {
+        self.horizon = None;
+        self.traces.values_mut().for_each(|trace| trace.horizon = None);
     }
 
     /// Makes a change to one session, in the workspace's present generation.
@@ -112,7 +136,7 @@ impl Trace {
 
     fn edit(&mut self, edit: &SessionEdit, generation: Generation) {
         match *edit {
-            SessionEdit::Opened { attempt } => self.attempt = attempt,
+            SessionEdit::Opened { attempt } => (self.attempt, self.horizon) = (attempt, None),
             SessionEdit::Passed(call) => self.pass(call),
             SessionEdit::Did(call) => {
                 self.pass(call);

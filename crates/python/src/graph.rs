@@ -496,7 +496,8 @@ impl PyStep {
             (Step::clone(&self.step), std::collections::BTreeSet::from_iter(self.read_variables()));
         for (id, variable) in (0..).map(VariableRef).zip(self.step.graph.variables()) {
             if read.contains(&*variable.name) {
-                let rest = variable.import().map_or(&variable.init, |import| &import.rest).clone();
+                let zero = stepwise_tensor::Tensor::zeros(variable.dtype, &[]).expect("a scalar is small");
+                let rest = Initializer::Value(zero);
                 let (source, fit) = (ImportSource::Upload(Default::default()), Default::default());
                 let nothing = Import { source, rest, fit, is_optional: false, is_fork: false };
                 step.graph

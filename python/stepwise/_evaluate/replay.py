@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import hashlib
 import pickle
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
@@ -31,6 +32,8 @@ class Replay:
         self._drawn: list[tuple[list[Any], bytes]] | None = []
         """Each batch's keys and a copy of its values. None once they cannot all be kept."""
         self._bytes = 0
+        self._digests: list[bytes] = []
+        """Those of the copies, once they have been let go."""
 
     def __iter__(self) -> Iterator[Feeds]:
         if self._rest is None:
@@ -40,16 +43,11 @@ class Replay:
 
     def _keep(self, batch: Feeds) -> Feeds:
         if self._drawn is not None:
-            feeds = batch if isinstance(batch, Mapping) else {}
-            try:
-                copy = pickle.dumps(list(feeds.values()), pickle.HIGHEST_PROTOCOL)
-            except (pickle.PicklingError, TypeError, AttributeError):
-                copy = None
-            self._bytes += len(copy or b"")
-            if copy is None or self._bytes > REPLAYED_BYTES:
-                self._drawn = None
-            else:
-                self._drawn.append((list(feeds), copy))
+            if copy := _copy_of(batch):
+                self._drawn.append((list(batch), copy))
+            self._bytes += len(copy)
+            if not copy or self._bytes > REPLAYED_BYTES:
+                self._digests, self._drawn = [hashlib.sha256(it).digest() for _, it in self._drawn], None
         return batch
 
     def _replayed(self, drawn: list[tuple[list[Any], bytes]], rest: Iterator[Feeds]) -> Iterator[Feeds]:
@@ -58,11 +56,22 @@ class Replay:
         yield from rest
 
     def _afresh(self) -> Iterator[Feeds]:
-        """Only its length can show that the source has begun again."""
-        if (left := length_of(self._batches)) is None:
+        """Its length must show that the source has begun again, or if it has none, its first batches."""
+        length, count = length_of(self._batches), 0
+        first = self._digests if length is None else []
+        if length is None and not first:
             raise refusal()
-        for batch in self._batches:
-            left -= 1
+        for count, batch in enumerate(self._batches, 1):
+            if count <= len(first) and hashlib.sha256(_copy_of(batch)).digest() != first[count - 1]:
+                raise refusal()
             yield batch
-        if left:
+        if count < len(first) or length not in (None, count):
             raise refusal()
+
+
+def _copy_of(batch: Feeds) -> bytes:
+    """Its values, or nothing if they cannot be copied."""
+    try:
+        return pickle.dumps(list(batch.values()), pickle.HIGHEST_PROTOCOL)
+    except (pickle.PicklingError, TypeError, AttributeError):
+        return b""

@@ -19,10 +19,16 @@ class FinalSave:
         if self._taken is not None and self._earlier_end() is None:
             raise self._refusal(self._taken)
 
-    @property
-    def has_name(self) -> bool:
-        """Whether the loop had ended, and taken its name, before this call."""
-        return self._taken is not None
+    def has_ended(self) -> bool:
+        """Whether the loop took its name before this call. Another may have, while it was unfinished."""
+        if self._taken is None or self._prefix in self._session._notes.interrupted:
+            return False
+        known = self._session._known_loops()
+        if self._prefix in known.unended:
+            # Its program may have been killed just after the final save.
+            history = self._session.history()
+            return any(step == self._taken.step and is_own(key, self._prefix) for step, key in history)
+        return self._prefix not in known.interrupted
 
     def note_batch(self) -> None:
         """Comes before each batch is submitted."""

@@ -122,7 +122,7 @@ def fit(
     this = names.next(name, None if dataset is None else session._notes.restarts[dataset.name])
     prefix = f"{session.run}/{this.label}{suffix}/"
     final = FinalSave(session, prefix, keep) if final_save else None
-    if seconds is not None and final is not None and final.has_name:
+    if seconds is not None and final is not None and final.has_ended():
         seconds = 0
     saver = Saver(session, save_every, final, patience)
     presence = RunningLoop(prefix, frozenset(step._variables()), functools.partial(is_own, prefix=prefix))

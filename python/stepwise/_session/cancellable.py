@@ -56,8 +56,14 @@ class Cancellable(Future):
         return self.done() and isinstance(Future.exception(self), Cancelled)
 
     def _wait_briefly(self, seconds: float) -> None:
-        with contextlib.suppress(TimeoutError):
-            Future.exception(self, seconds)
+        try:
+            with contextlib.suppress(TimeoutError):
+                Future.exception(self, seconds)
+        except RuntimeError as error:
+            # Ctrl-C can keep `Condition.wait` from taking its lock again, whose release then fails.
+            if isinstance(error.__context__, KeyboardInterrupt):
+                raise error.__context__ from None
+            raise
 
     def _settle_in_fork(self) -> None:
         """Ends the copy that a forked process has, since the thread that would have is not there."""

@@ -80,6 +80,8 @@ impl Call {
 struct Compiled {
     request: Request,
     on_link: bool,
+    /// Why the leader refused to compile it again, if it did the last time. Its next step asks once more.
+    refusal: Option<Error>,
     /// It is kept until it has been released, and has no unanswered steps.
     is_released: bool,
     steps: usize,
@@ -380,7 +382,7 @@ impl Calls {
                 step.resent = call.attempts > 0;
                 let compiled = self.compiled.get_mut(&step.compiled).expect("held by this step");
                 if !std::mem::replace(&mut compiled.on_link, true) {
-                    // The answer does not matter: if the plan cannot be made, the step is told so itself.
+                    // The step need not wait for the answer: if the plan cannot be made, the step is told so itself.
                     out.push_back(Output::Send(link, CallId(step.compiled.0), compiled.request.clone()));
                 }
             } else if let Request::Read(snapshot, ..) = &mut request {
@@ -400,13 +402,32 @@ impl Calls {
 
     /// Takes in the leader's answer.
     pub(super) fn answer(&mut self, id: CallId, mut outcome: Outcome) {
-        let Some(call) = self.remove(id) else { return };
+        let compiled =
+            self.pending.get(&id).and_then(Call::step).and_then(|step| self.compiled.get(&step.compiled));
+        if let (Some(Compiled { refusal: Some(cause), .. }), Err(Error::Invalid(_))) = (compiled, &outcome) {
+            // The leader knows only that the step is not compiled, and not why.
+            outcome = Err(cause.clone());
+        }
+        let Some(call) = self.remove(id) else {
+            if let Some(compiled) = self.compiled.get_mut(&CompiledId(id.0)) {
+                compiled.on_link &= outcome.is_ok();
+                compiled.refusal = outcome.err();
+            }
+            return;
+        };
         match (&call.request, &mut outcome) {
             (Request::Compile(compiled, step, placer), Ok(_)) => {
                 let request = Request::Recompile(*compiled, step.clone(), *placer);
                 self.compiled.insert(
                     *compiled,
-                    Compiled { request, on_link: true, is_released: false, steps: 0, meaning: None },
+                    Compiled {
+                        request,
+                        on_link: true,
+                        refusal: None,
+                        is_released: false,
+                        steps: 0,
+                        meaning: None,
+                    },
                 );
                 return self.finished.push_back((id, outcome));
             }

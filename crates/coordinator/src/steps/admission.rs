@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use stepwise_ledger::change::{Edit, SessionEdit};
+use stepwise_ledger::change::{Edit, SessionEdit, SessionsEdit};
 use stepwise_ledger::history::Request;
 use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{CallId, Error, Reply, SessionId, Submit};
@@ -39,12 +39,15 @@ impl Steps {
         let (metadata, acknowledged) = (cx.metadata(self.id), self.sessions[&session].acknowledged);
         let is_forgotten = metadata.losses.iter().any(|loss| loss.generation > acknowledged && !loss.exact);
         let (may_have_run, is_doomed) = (submit.resent && is_forgotten, submit.doomed);
+        let was_sent_before = submit.resent;
         let step = match self.validate(cx, session, submit, compiled) {
             Ok(step) => step,
             Err(error) => return cx.out.refuse(caller, error),
         };
         let recorded = cx.state(self.id).sessions.get(session);
         let is_resent = recorded.is_some_and(|recorded| recorded.has_passed(caller.call));
+        let cancel = cx.state(self.id).sessions.cancel_of(step.key.hashed());
+        let may_precede_cancel = was_sent_before && cancel.is_some_and(|(by, _)| by != session);
         let losses = self.check_losses(cx, session);
         let answer = match (self.first_outcome(cx, &step), losses) {
             (Some(outcome), Ok(())) => outcome,
@@ -53,13 +56,17 @@ impl Steps {
             (Some(_), _) if may_have_run => Err(Error::OutcomeUnknown(step.request.key.to_string())),
             (_, Err(lost)) => Err(lost),
             _ if is_doomed => self.answer_rejected(cx, &step, Error::Unavailable(STREAK_IS_BROKEN.into())),
-            _ if self.take_withdrawal(session, step.key) => {
+            _ if cancel == Some((session, caller.call)) => self.answer_rejected(cx, &step, Error::Cancelled),
+            _ if self.take_withdrawal(session, step.key) || may_precede_cancel => {
                 self.break_streak(cx, session, caller.call, step.streak);
-                let why = "a newer session of the run has cancelled this key; submit it again to run it";
+                let why = "another session of the run has cancelled this key; submit it again to run it";
                 self.answer_rejected(cx, &step, Error::Unavailable(why.into()))
             }
             _ => match self.check_turn(cx, budget, session, caller.call, &step) {
                 Ok(()) => {
+                    if cancel.is_some() {
+                        self.record_for_sessions(cx, SessionsEdit::Renewed(step.key.hashed()));
+                    }
                     self.keys.begin_attempt(step.key);
                     self.pending_steps += 1;
                     self.pending_bytes += step.weight();

@@ -1,5 +1,6 @@
 //! Takes back steps that have not committed.
 
+use stepwise_ledger::change::SessionsEdit;
 use stepwise_protocol::client::{CallId, Error, SessionId};
 
 use super::Steps;
@@ -14,13 +15,14 @@ impl Steps {
     /// Drops a step if it is queued or running. One that has had its outcome keeps it.
     ///
     /// Rule: "not applied" is said only once the attempt can no longer commit. This leader never commits an aborted slot, and
-    /// the next begins a new epoch. If the reply is lost, the client sends the step again, and the cancel after it.
+    /// the next begins a new epoch. The log has the cancel, since any client whose reply is lost sends its step again.
     pub fn cancel(&mut self, cx: &mut Context, id: SessionId, call: CallId) {
         let is_it = |pending: &PendingRequest| {
             pending.session == id && pending.caller.call == call && pending.step().is_some()
         };
         let Some(pending) = self.take_back(cx, is_it) else { return };
         let step = pending.step().expect("it was a step");
+        self.record_for_sessions(cx, SessionsEdit::Cancelled(step.key.hashed(), id, call));
         self.cancel_duplicates(cx, step);
         self.withdraw(id, step.key);
         cx.out.reply(pending.caller, self.answer_rejected(cx, step, Error::Cancelled));

@@ -6,6 +6,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
+use stepwise_ledger::change::HashedKey;
 use stepwise_ledger::history::{Request, RunId};
 use stepwise_ledger::packed::{self, hash_stem};
 use stepwise_ledger::workspace::WorkspaceState;
@@ -53,6 +54,11 @@ impl KeyHash {
     pub fn new(run: RunId, key: &str) -> Self {
         let (stem, number) = split_key(key);
         Self { stem: hash_stem(run, &stem), number }
+    }
+
+    /// As the log has it.
+    pub fn hashed(self) -> HashedKey {
+        (self.stem, self.number)
     }
 
     /// Whether it is the other key, or has its stem and a higher number.

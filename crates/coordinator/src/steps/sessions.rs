@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stepwise_graph::{Step, Variable};
-use stepwise_ledger::change::{Edit, SessionEdit};
+use stepwise_ledger::change::{Edit, SessionEdit, SessionsEdit};
 use stepwise_protocol::Generation;
 use stepwise_protocol::client::{
     BegunLoop, Error, LoopState, Loss, Open, Reply, Request, SessionId, WorkspaceIdentity,
@@ -52,6 +52,13 @@ impl Steps {
             )));
         }
         Ok(())
+    }
+
+    /// Records what a session must be held to when it connects again, once the log can hold that.
+    pub fn record_for_sessions(&self, cx: &mut Context, edit: SessionsEdit) {
+        if cx.ledger.log_version() >= 12 {
+            cx.edit(self.id, Edit::Sessions(edit));
+        }
     }
 
     /// Takes the barriers of a session's closed connection out of the order.

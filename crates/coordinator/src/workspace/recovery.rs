@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use stepwise_ledger::catalog::suspended;
-use stepwise_ledger::change::{Edit, RollBack};
+use stepwise_ledger::change::{Edit, Horizon, RollBack, SessionsEdit};
 use stepwise_ledger::manifest::Serial;
 use stepwise_protocol::client::{Error, Open};
 use stepwise_protocol::coverage::Probe;
@@ -180,7 +180,13 @@ impl Workspace {
 
     /// Goes on or rolls back, once it is known whether the masters' disks lack anything.
     pub(super) fn resolve_doubt(&mut self, cx: &mut Context) {
-        match self.durability.resolve_doubt(cx) {
+        let verdict = self.durability.resolve_doubt(cx);
+        if let Some(Verdict::LogIsWhole { .. }) = verdict {
+            let metadata = cx.metadata(self.id);
+            let horizon = Horizon { step: metadata.committed, generation: metadata.generation() };
+            self.steps.record_for_sessions(cx, SessionsEdit::Resumed(horizon));
+        }
+        match verdict {
             // The next inventory finds the shard missing again, and then the loss is exact.
             Some(Verdict::LogIsWhole { misses_shard: true }) => self.steps.break_epoch(),
             Some(Verdict::Unknowable) => self.roll_back_unconfirmed(cx),
@@ -226,21 +232,25 @@ impl Workspace {
         let is_from_elsewhere =
             open.identity.as_ref().is_some_and(|known| known.cluster != cx.ledger.cluster);
         let would_miss_recovery = is_from_elsewhere && open.generation >= state.first_new_loss();
+        let refusal = || {
+            Error::Invalid(format!("'{}' is not the workspace that ran this session's steps", metadata.name))
+        };
         if open.seen <= metadata.committed
             && open.generation <= Some(metadata.generation())
             && !would_miss_recovery
         {
-            return Ok(());
+            // Rule: a session is held to the log as the masters found it, since others may have taken its steps' numbers since.
+            let horizon = state.sessions.horizon_of(open.session);
+            let was_ahead =
+                horizon.is_some_and(|it| open.seen > it.step || open.generation > Some(it.generation));
+            return if was_ahead { Err(refusal()) } else { Ok(()) };
         }
         if !cx.fence.is_checked() {
             return Err(Error::Unavailable(cx.store_trouble()));
         }
         // The store has gone back too, so nobody can say which of its steps stand.
         if state.sessions.get(open.session).is_none() {
-            let name = &metadata.name;
-            return Err(Error::Invalid(format!(
-                "'{name}' is not the workspace that ran this session's steps"
-            )));
+            return Err(refusal());
         }
         log_in!(error, cx.state(self.id), "a session is ahead of the masters' log");
         self.roll_back_blindly(cx, "the masters' log had lost its last records");

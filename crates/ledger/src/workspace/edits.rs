@@ -112,6 +112,7 @@ impl WorkspaceState {
             }
             Edit::TrimFetches(most) => self.fetches.trim(*most),
             Edit::Session(session, edit) => self.sessions.edit(*session, edit, metadata.generation()),
+            Edit::Sessions(edit) => self.sessions.edit_all(edit),
             Edit::Serial => unreachable!("the ledger gives out serial numbers"),
             Edit::Saving(edit) => self.saving.edit(edit, metadata),
             Edit::Saved { state, keep } => {
@@ -199,6 +200,7 @@ impl WorkspaceState {
 
     fn roll_back(&mut self, rollback: &RollBack) {
         if !rollback.exact {
+            self.sessions.forget_horizons();
             if std::mem::take(&mut self.is_doubted) {
                 // The log may have begun a manifest, and lost the record of what that reserved.
                 self.metadata.committed.0 += RESERVED_STEPS;
