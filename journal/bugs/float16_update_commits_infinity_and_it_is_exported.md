@@ -6,7 +6,7 @@
 
 **Cause.** The optimizer's checks were in float32, before the rounding.
 
-**Fix.** `as_assignment`, through which every rounded update goes, fails the step if a finite value rounds to infinity.
+**Fix.** `as_assignment`, through which every rounded update goes, fails the step unless the rounded value is finite. A first version let infinite values through, and checked in float32. That kept a whole table from being updated in slices, which `test_whole_tables.py` caught.
 
 **Cost.** One more pass over the updated rows of a float16 variable. Such steps are other work than before.
 

@@ -59,7 +59,7 @@ def test_a_bag_in_parts_is_the_sum_of_its_parts(transfer_dtype):
     )
     sums = tower()
     got, gradient = run(sums[0], sw.grad((sums * scale).sum(), table).values)
-    ranges = [range(6), range(6, 10), range(10, 14)]
+    ranges = [range(4), range(4, 9), range(9, 14)]
     np.testing.assert_array_equal(got, sum(seen(sum(values[ids[np.isin(ids, it)]])) for it in ranges))
     np.testing.assert_array_equal(gradient, np.tile(seen(scale), (14, 1)))
 
@@ -134,7 +134,9 @@ def test_training_equals_the_serial_run(cluster, request, placer, kind):
 
 @pytest.mark.parametrize(("transfer_dtype", "size"), [("float32", 4), ("bfloat16", 2)])
 @pytest.mark.parametrize(("bags", "hidden"), [(3000, 1), (6, 20_000)])
-def test_only_ids_sums_and_weights_cross(transfer_dtype, size, bags, hidden):
+def test_only_ids_sums_and_weights_cross(transfer_dtype, size, bags, hidden, monkeypatch):
+    """That needs rows which the shards divide, so that no two parts share a shard."""
+    monkeypatch.setitem(globals(), "ROWS", 40_002)
     ids, steps = np.random.default_rng(3).integers(ROWS, size=(bags, 60)), 10
     # The ids go from the machine that is fed to two others, and then to the shards.
     expected = bags * (60 * 4 * 5 / 3 + 2 * 3 * WIDTH * size) + 2 * 3 * WIDTH * hidden * size

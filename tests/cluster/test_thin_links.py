@@ -132,4 +132,5 @@ def test_a_call_outlasts_the_answers_that_are_ahead_of_it_on_its_clients_link(mo
             pending = [step.submit() for _ in range(steps)]
             assert session.save().step == steps
             assert [it.result().value[0] for it in pending] == list(range(steps))
-            assert link.plan_passed.is_set(), "the answers went round the link"
+            # The relay notes the last bytes only after it has passed them on.
+            assert link.plan_passed.wait(30), "the answers went round the link"

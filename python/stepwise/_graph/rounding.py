@@ -6,12 +6,12 @@ import zlib
 from typing import TYPE_CHECKING
 
 import stepwise as sw
-from stepwise._graph import dtypes, replicas
+from stepwise._graph import conditions, dtypes, replicas
 from stepwise._graph.nodes import Nodes, Value, encode, setting
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit_all
 from stepwise._graph.update import Update
-from stepwise._ops.base import pure
+from stepwise._ops.base import pure, spec
 
 if TYPE_CHECKING:
     from stepwise._graph.variable import Variable
@@ -23,7 +23,7 @@ _KEYS = 1 << 24
 def as_assignment(
     variable: Variable, kind: str, operands: tuple[Tensor, ...]
 ) -> tuple[str, tuple[Tensor, ...], Update]:
-    """The kind and operands of the assignment that an update comes to, and what must run with it."""
+    """The kind and operands of the assignment that an update comes to, and the update of its counter."""
     *ids, value = operands
     with setting(replicas.current, None):
         if kind == "ScatterAdd":
@@ -38,12 +38,17 @@ def as_assignment(
         keys = sw.hash(sw.hash(counter + (zlib.crc32(variable.name.encode()) << 31)) + rows) & (_KEYS - 1)
         keys = sw.expand_dims(keys.astype(dtypes.float32), range(keys.ndim, value.ndim))
         rounded = pure("binary", value, keys, op=f"dither_to_{variable.dtype}").astype(variable.dtype)
-        effects: list[Update | Tensor] = [counter.add(1)]
         if variable.dtype == "float16":
-            message = f"an update of {variable.name!r} is beyond the range of float16, which ends at 65,504"
-            stored = sw.where(sw.isfinite(value), rounded.astype(value.dtype), 0)
-            effects.append(sw.check_finite(stored, message))
-        return "ScatterAssign" if ids else "Assign", (*ids, rounded), sw.group(effects)
+            rounded = _checked(variable, rounded)
+        return "ScatterAssign" if ids else "Assign", (*ids, rounded), counter.add(1)
+
+
+def _checked(variable: Variable, rounded: Tensor) -> Tensor:
+    """`sw.check_finite` would widen it, and a whole table's new value could then not be made in slices."""
+    message = f"an update of {variable.name!r} is beyond the range of float16, which ends at 65,504"
+    nodes, condition = variable._nodes, conditions.current.get()
+    inputs = [nodes.value(it) for it in (rounded, condition) if it is not None]
+    return Tensor(nodes, nodes.add(spec("check_finite", message=f"{message}, or is NaN"), inputs))
 
 
 def _counter_of(variable: Variable) -> Variable:
