@@ -39,14 +39,19 @@ def as_assignment(
         keys = sw.expand_dims(keys.astype(dtypes.float32), range(keys.ndim, value.ndim))
         rounded = pure("binary", value, keys, op=f"dither_to_{variable.dtype}").astype(variable.dtype)
         if variable.dtype == "float16":
-            rounded = _checked(variable, rounded)
+            condition = conditions.current.get()
+            if kind == "Assign":
+                # A whole value may have infinities on purpose, as a running maximum does.
+                is_finite = sw.isfinite(value).all()
+                condition = is_finite if condition is None else condition & is_finite
+            rounded = _checked(variable, rounded, condition)
         return "ScatterAssign" if ids else "Assign", (*ids, rounded), counter.add(1)
 
 
-def _checked(variable: Variable, rounded: Tensor) -> Tensor:
+def _checked(variable: Variable, rounded: Tensor, condition: Tensor | None) -> Tensor:
     """`sw.check_finite` would widen it, and a whole table's new value could then not be made in slices."""
     message = f"an update of {variable.name!r} is beyond the range of float16, which ends at 65,504"
-    nodes, condition = variable._nodes, conditions.current.get()
+    nodes = variable._nodes
     inputs = [nodes.value(it) for it in (rounded, condition) if it is not None]
     return Tensor(nodes, nodes.add(spec("check_finite", message=f"{message}, or is NaN"), inputs))
 
