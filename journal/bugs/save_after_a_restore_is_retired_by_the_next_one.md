@@ -10,4 +10,4 @@
 
 **Test.** `crates/coordinator/src/tests/save_answers.rs`.
 
-**Cost.** Such a save makes a checkpoint, with no parts. That retires the oldest, as in a serial session.
+**Cost.** Such a save makes a checkpoint, with no parts.

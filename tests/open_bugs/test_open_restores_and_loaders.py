@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 from stepwise._evaluate import replay
@@ -14,7 +13,6 @@ def session():
         yield session
 
 
-@known_issue("save_after_a_restore_retires_the_restored_checkpoint")
 def test_a_save_of_nothing_new_leaves_the_restored_checkpoint(session):
     step = session.compile(updates=sw.Graph().variable("w", ()).add(1))
     for _ in range(6):
@@ -24,10 +22,9 @@ def test_a_save_of_nothing_new_leaves_the_restored_checkpoint(session):
     session.restore(oldest)
     assert session.save().step == oldest.step
     kept = [it.id for it in session.checkpoints()]
-    expect_fixed(oldest.id in kept, f"{oldest.id} is gone, and {kept} are kept")
+    assert oldest.id in kept
 
 
-@known_issue("evaluate_refuses_a_large_loader_with_no_length")
 def test_a_loader_with_no_length_is_gone_through_again(session, monkeypatch):
     monkeypatch.setattr(replay, "REPLAYED_BYTES", 1 << 20)
     g = sw.Graph()
@@ -41,9 +38,4 @@ def test_a_loader_with_no_length_is_gone_through_again(session, monkeypatch):
                 writes.pop(index, int)()
                 yield {"x": np.full((1, 1 << 16), index, "float32"), "labels": [1.0]}
 
-    try:
-        outcome = sw.evaluate(step, Loader(), [sw.metrics.LogLoss()], in_flight=1).examples
-    except sw.InvalidRequest as error:
-        outcome = error
-    expect_fixed("cannot be had again" not in str(outcome), str(outcome))
-    assert outcome == 10
+    assert sw.evaluate(step, Loader(), [sw.metrics.LogLoss()], in_flight=1).examples == 10

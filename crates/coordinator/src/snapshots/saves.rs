@@ -470,6 +470,10 @@ impl Snapshots {
             let keep = match name {
                 Some(_) => keeps::newest_kept(cx, self.id, 0) + 1,
                 None if state.is_interim => usize::MAX,
+                // Nor does one that only renews a restored checkpoint, unless a program does nothing else.
+                None if same_base(metadata, &written).is_some() => {
+                    keeps::newest_kept(cx, self.id, 1) + cx.settings.checkpoints_kept
+                }
                 None => keeps::newest_kept(cx, self.id, 1),
             };
             cx.edit(self.id, Edit::Saved { state: Arc::new(state), keep });
