@@ -41,7 +41,7 @@ class Story:
     def __init__(self, cluster, line, sessions, folder, seed):
         self.cluster, self.line, self.sessions, self.folder = cluster, line, sessions, folder
         self.random, self.numbers = random.Random(seed), itertools.count(1)
-        self.model, self.confirmed, self.names = {}, {}, {}
+        self.model, self.confirmed, self.names, self.grown = {}, {}, {}, set()
 
     def create(self, session):
         name = f"v{next(self.numbers)}"
@@ -65,6 +65,7 @@ class Story:
 
     def grow(self, session):
         session.grow(name := self.random.choice(list(self.model)), 2, reserve=0)
+        self.grown.add(name)
         self.model[name] = self.model[name][0] * 2, self.shards(session)[name]
 
     def shards(self, session):
@@ -76,6 +77,8 @@ class Story:
             for other in self.sessions:
                 other.acknowledge(loss)
             blank = {name: ([0] * len(values), 0) for name, (values, _) in self.model.items()}
+            # To undo a growth is to undo a drop, which frees a name that the checkpoint lacks.
+            blank = {name: blank[name] for name in blank if name not in self.grown & {*loss.undone_drops}}
             shards = self.shards(session)
             self.model = {
                 name: (it[0], shards[name]) for name, it in (blank | self.confirmed[checkpoint]).items()
