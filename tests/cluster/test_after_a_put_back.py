@@ -4,6 +4,7 @@ import shutil
 import threading
 
 import numpy as np
+from known_issues import expect_fixed, known_issue
 from safetensors.numpy import save_file
 from scripted_bucket import ScriptedBucket
 from store_commands import only_value, outcome, save, save_alone, settled, start, stepwise
@@ -109,3 +110,23 @@ def test_a_backup_that_was_tried_out_shuts_a_cluster_out_only_until_the_next(tmp
         session.save()
     with sw.local(1, 1, store=store) as cluster, cluster.session("w") as session:
         assert only_value(session.read("t")) == 2
+
+
+@known_issue("copy_by_hand_is_spoilt_by_requests_under_way")
+def test_a_deletion_that_is_under_way_spares_a_backup_that_is_copied_in_by_hand():
+    with ScriptedBucket() as bucket:
+        save_alone(store := bucket.url("store"), "w", a=1)
+        backup, landed = bucket.under(""), []
+        manifest = max(bucket.under("store/manifests/w-"))
+
+        def copy_first(request):
+            if (request.method, request.key) != ("DELETE", manifest):
+                return bucket.perform(request)
+            bucket.objects = dict(backup)
+            landed.append(bucket.perform(request))
+            return landed[-1]
+
+        bucket.script = copy_first
+        with sw.local(1, 1, store=store):
+            eventually(lambda: landed)
+        expect_fixed(manifest in bucket.objects, "the copy has lost its manifest")

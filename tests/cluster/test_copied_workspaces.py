@@ -49,9 +49,11 @@ def test_a_dropped_workspace_can_be_copied_back(tmp_path, tombstone_goes_by):
 
 def test_a_log_that_knows_the_workspace_falls_back_on_the_copy(tmp_path):
     store, data = tmp_path / "store", tmp_path / "data"
-    for name, value, backup in [("neighbour", 1, "without"), ("w", 7, "having"), ("w", 8, "lost")]:
+    days = [("neighbour", [1], "without"), ("w", [7], "having"), ("w", range(8, 14), "lost")]
+    for name, values, backup in days:
         with sw.local(1, 1, store=store, data=data) as cluster, cluster.session(name) as session:
-            save(session, value)
+            for value in values:
+                save(session, value)
         shutil.copytree(store, tmp_path / backup)
     shutil.rmtree(store)
     stepwise("store", "put-back", tmp_path / "without", "--store", store)
