@@ -17,8 +17,10 @@ def save_alone(store, workspace, data=None, **values):
             session.save(keep=name)
 
 
-@known_issue("copy_loses_its_checkpoints_to_a_stopped_log")
-@pytest.mark.parametrize("is_same_workspace", [True, False])
+@pytest.mark.parametrize(
+    "is_same_workspace",
+    [True, pytest.param(False, marks=known_issue("copy_loses_its_checkpoints_to_a_stopped_log"))],
+)
 def test_a_copy_keeps_its_checkpoints_though_a_stopped_log_knows_the_name(tmp_path, is_same_workspace):
     store, data, other = (tmp_path / it for it in ("store", "data", "other"))
     save_alone(store, "neighbour", data, a=1)

@@ -12,7 +12,6 @@ use stepwise_protocol::keeps::Provenance;
 use stepwise_protocol::{Part, StepNumber, VariableId, Version};
 
 use super::first_value::FirstValue;
-use super::format::Digest;
 use super::layers::{Composition, Layers};
 use super::manifest::Serial;
 use super::shard_versions::ShardVersions;
@@ -174,6 +173,15 @@ pub struct SavedState {
     /// For [`Self::variable`].
     #[serde(skip)]
     pub names: NameIndex,
+}
+
+/// A hash of all that a checkpoint's values are made from. Exports keep it, so the way in which it is made must never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// Of the workspace's folder and the parts' checksums. The exports of release 0.3 have only this.
+    pub(crate) parts: u64,
+    /// Of each variable's name, its initializer, and how many of those parts it has.
+    pub(crate) variables: u64,
 }
 
 /// The ids of a checkpoint's variables by name, worked out when they are first wanted. It makes no two checkpoints differ.

@@ -48,7 +48,7 @@ pub(crate) struct Export {
     pub workspace: String,
     pub checkpoint: String,
     pub step: u64,
-    /// The checkpoint's [digest](stepwise_ledger::format::Digest), which tells it from any other of the same id.
+    /// The checkpoint's [digest](stepwise_ledger::catalog::Digest), which tells it from any other of the same id.
     pub digest: String,
     pub variables: BTreeMap<String, Exported>,
     pub files: Vec<File>,

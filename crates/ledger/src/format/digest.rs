@@ -2,20 +2,10 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::variable::StoredInitializer;
-use crate::catalog::SavedState;
-
-/// A hash of all that a checkpoint's values are made from. Exports keep it, so the way in which it is made must never change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digest {
-    /// Of the workspace's folder and the parts' checksums. The exports of release 0.3 have only this.
-    parts: u64,
-    /// Of each variable's name, its initializer, and how many of those parts it has.
-    variables: u64,
-}
+use crate::catalog::{Digest, SavedState};
 
 impl SavedState {
     /// Its digest, given its workspace's folder. A repair changes its parts, and not this.

@@ -22,7 +22,7 @@ impl Marks {
         Self { put_back: marked(BACKUP_SUFFIX), copied: marked(COPY_SUFFIX) }
     }
 
-    /// Rule: a copy's serial number is another store's. So it says nothing of this one's log, and no range tombstone drops it.
+    /// Rule: a copy's serial number is another store's. So it is no late write of this one's, and no range tombstone drops it.
     pub fn is_copy(&self, name: &ManifestName) -> bool {
         self.copied.contains(name)
     }

@@ -211,13 +211,16 @@ impl Recovery {
         // old. The allowances are always taken from the store, so a log that lacks only those will do.
         let ledger = &cx.ledger;
         let known: BTreeSet<_> = ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
-        // A log that is known to be whole has every workspace of its own, so any other has been copied here.
-        let is_copy = |name: &ManifestName| ledger.claimed.is_some() && !known.contains(name.stem.as_str());
-        let is_ahead = |name: &ManifestName| name.stem != ALLOWANCES && name.serial > ledger.serial;
         self.marks = Marks::among(paths);
+        // A log that is known to be whole has every workspace of its own, so any other has been copied here. A copy of one that the
+        // log knows may have saves that it lacks, and so counts like any other manifest.
+        let is_copy = |name: &ManifestName| {
+            (ledger.claimed.is_some() || self.marks.is_copy(name)) && !known.contains(name.stem.as_str())
+        };
+        let is_ahead = |name: &ManifestName| name.stem != ALLOWANCES && name.serial > ledger.serial;
         let written_here =
             || by_stem.values().filter_map(|names| names.iter().rfind(|it| !self.marks.is_copy(it)));
-        if ledger.recovered && written_here().any(|name| is_ahead(name) && !is_copy(name)) {
+        if ledger.recovered && newest().any(|name| is_ahead(name) && !is_copy(name)) {
             Probe::StoreAheadOfLog.hit();
             distrust_log(cx, "the store");
             return Stage::Done;
