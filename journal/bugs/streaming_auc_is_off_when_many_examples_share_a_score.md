@@ -6,7 +6,7 @@
 
 **Cause.** The order within a bin was estimated as if the scores filled it evenly.
 
-**Fix.** The estimate is scaled down by the bin's kurtosis, which makes it exact in the limit of a few scores beside many ties. The largest error of the twelve is now 0.00007.
+**Fix.** The estimate is scaled down by the bin's kurtosis, which makes it exact in the limit of a few scores beside many ties. The largest error is now 0.00007. [The two NaNs remain](streaming_auc_is_nan_beside_many_ties.md).
 
 **Cost.** A third variable, `NAME/powers`, of 10 MiB by default. Steps that update the metric are other work than before.
 

@@ -75,9 +75,10 @@ class StreamingAUC:
     def result(self) -> sw.Tensor:
         """The AUC of what earlier steps counted."""
         negatives, positives = self.counts.astype("float64").T
-        leads = _lead(self._moments) * _evenness(self._powers)
-        within = (negatives * positives * leads).sum() / (negatives.sum() * positives.sum())
-        return sw.where(sw.abs(within) <= _MOST_ESTIMATED, _area(self.counts) + within, float("nan"))
+        leads = negatives * positives * _lead(self._moments) / (negatives.sum() * positives.sum())
+        area = _area(self.counts) + (leads * _evenness(self._powers)).sum()
+        # Scores that are nearly tied look like ties, so the doubt is judged as if none were.
+        return sw.where(sw.abs(leads.sum()) <= _MOST_ESTIMATED, area, float("nan"))
 
     def reset(self) -> sw.Update:
         """Forgets what was counted."""

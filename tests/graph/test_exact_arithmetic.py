@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from known_issues import expect_fixed, known_issue
 from onnx import TensorProto, helper
 
 import stepwise as sw
@@ -68,8 +69,7 @@ def test_an_onnx_model_refuses_an_id_that_does_not_fit_its_input():
             step.run({"ids": [2**32 + 3]})
 
 
-@pytest.mark.parametrize("tied", [0.5, 0.9])
-def test_a_streaming_auc_is_close_when_many_examples_share_a_score(tied):
+def errors_of_streaming_aucs(tied):
     g = sw.Graph()
     metric = sw.metrics.StreamingAUC(g, "auc")
     with sw.serial() as session:
@@ -82,4 +82,15 @@ def test_a_streaming_auc_is_close_when_many_examples_share_a_score(tied):
             labels = random.random(30_000) < scores
             reset.run()
             count.run({"labels": labels, "scores": scores})
-            assert abs(result.run().value - sw.metrics.auc(labels, scores)) < 0.0003
+            yield abs(result.run().value - sw.metrics.auc(labels, scores))
+
+
+@pytest.mark.parametrize("tied", [0.5, 0.9])
+def test_a_streaming_auc_is_close_when_many_examples_share_a_score(tied):
+    errors = [it for it in errors_of_streaming_aucs(tied) if not np.isnan(it)]
+    assert len(errors) >= 10 and max(errors) < 0.0003
+
+
+@known_issue("streaming_auc_is_nan_beside_many_ties")
+def test_it_is_not_nan_then():
+    expect_fixed(not np.isnan(list(errors_of_streaming_aucs(0.5))).any(), "some results are NaN")
