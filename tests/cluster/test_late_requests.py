@@ -221,8 +221,10 @@ def lose_the_answer_and_deliver_again(scenario, struck):
     strike(bucket, lose)
     stepwise(*scenario.command("first"))
     scenario.go_on()
-    bucket.perform(*lost)
+    for request in lost:
+        bucket.perform(request)
     scenario.check(True)
+    return bool(lost)
 
 
 def pause(scenario, struck):
@@ -237,7 +239,7 @@ def pause(scenario, struck):
     strike(bucket, hold)
     with start(*scenario.command("first")) as first:
         try:
-            eventually(is_held.is_set, interval=0.002)
+            eventually(lambda: is_held.is_set() or signals.states(first.pid) <= {"Z"}, interval=0.002)
             signals.send(first.pid, signal.SIGSTOP if scenario.wakes else signal.SIGKILL)
             scenario.rerun()
             scenario.go_on()
@@ -245,6 +247,7 @@ def pause(scenario, struck):
             is_woken.set()
             signals.send(first.pid, signal.SIGCONT)
         scenario.check(outcome(first)[0])
+    return is_held.is_set()
 
 
 def choose(places):
@@ -288,4 +291,5 @@ def test_no_request_of_a_command_does_harm(objects, tmp_path, kind, fault):
         with ScriptedBucket() as bucket:
             bucket.objects = dict(prepared)
             (scenario := kind(bucket, tmp_path)).reset()
-            fault(scenario, place)
+            # An export's threads race to try the server's conditions, so its count of requests varies.
+            assert fault(scenario, place) or (issubclass(kind, Export) and len(place[0]) == 1)
