@@ -155,6 +155,16 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The last sweep of seeds](last-sweep-of-seeds.md), and [the seeds of release 0.3](seeds-of-release-0-3.md)
 - [What removing the classes of bugs cost](cost-of-removing-the-classes.md)
 
+## Rules that close classes of bugs
+
+- [A save's place in the order](a-saves-place.md), and [whose loss `fit` accepts](whose-loss-fit-accepts.md)
+- [Names that are written once](names-that-are-written-once.md), and [evidence in the store](evidence-in-the-store.md)
+- [What a table is](what-a-table-is.md)
+- [The record of files goes with the weights](record-goes-with-the-weights.md), [evidence of copied rows](evidence-of-copied-rows.md), and [one parser for CSV](one-parser-for-csv.md)
+- [Rescuing shards](rescuing-shards.md), and [knowing a cluster](knowing-a-cluster.md)
+- [The leader's time and memory](the-leaders-time.md)
+- [The thirteenth check of the promises](promise-check-13.md), [failures that no test shows](unshown-failures.md), and [untried leads](untried-leads.md)
+
 ## Bugs
 
 [`bugs/`](bugs) has a note on each bug: how it showed, its cause, what was tried, and its test. The notes that say

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** In `tests/client/test_interrupted_growth.py`, `test_another_sessions_copy_is_not_installed`.
+**Test.** In `tests/client/test_interrupted_growth.py`, `test_another_sessions_copy_is_not_installed`. `test_a_copy_that_another_growth_has_left_does_not_take_a_tables_place` expected a refusal, and now expects a growth with the later write in it.

@@ -6,7 +6,7 @@
 
 **Cause.** It passed on the error of its last save.
 
-**Fix.** Any error of that save becomes `OutcomeUnknown`, which says that the table has grown.
+**Fix.** Any error of that save becomes `OutcomeUnknown`, which says that the table has grown. Only `StepsLost` passes, since it must be acknowledged.
 
 **Cost.** None.
 

@@ -225,9 +225,8 @@ def test_a_write_during_growth_is_never_lost(cluster, monkeypatch):
         table, replace = sw.Graph().variable("t", (4,), shards=2), control.replace
         session.read(table)
         monkeypatch.setattr(control, "replace", lambda *args: (other.write(table, 5), replace(*args)))
-        with pytest.raises(sw.CheckpointError, match="nothing has changed"):
-            session.grow("t", 2)
-        assert state(session) == {"t": bits(np.full(4, 5, "float32"))}
+        session.grow("t", 2)
+        assert session.read("t").tolist() == [5] * 8
 
 
 @pytest.mark.parametrize("keeps_state", [False, True])

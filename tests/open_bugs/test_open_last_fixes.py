@@ -26,7 +26,6 @@ def test_a_table_with_a_padding_row_takes_the_remainder_that_it_has_grown_to():
     expect_fixed(refusal is None, refusal)
 
 
-@known_issue("streaming_auc_is_wrong_where_it_was_nan")
 def test_a_streaming_auc_of_a_narrow_cluster_with_outliers_is_close_or_nan():
     random, count = np.random.default_rng(0), 200_000
     signal = random.normal(size=count) * np.where(random.random(count) < 0.02, 100, 1)
@@ -37,4 +36,4 @@ def test_a_streaming_auc_of_a_narrow_cluster_with_outliers_is_close_or_nan():
         step = session.compile(updates=metric.update(g.input("labels", (None,)), g.input("scores", (None,))))
         step.run({"labels": labels, "scores": scores})
         error = abs(session.compile(metric.result()).run().value - sw.metrics.auc(labels, scores))
-    expect_fixed(np.isnan(error) or error <= 0.001, f"it is off by {error}")
+    assert np.isnan(error) or error <= 0.001, f"it is off by {error}"

@@ -6,7 +6,7 @@ use stepwise_encoding::layout::Layouts;
 use stepwise_ledger::{Applied, Ledger, Record};
 
 /// The most kept fetches that stopped masters resume with. A leader keeps fewer, so only a log that had no bound loses any.
-const RESUMED_FETCH_BYTES: usize = 64 << 20;
+const RESUMED_FETCH_BYTES: usize = 96 << 20;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Replicated(pub Ledger);

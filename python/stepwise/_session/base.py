@@ -339,6 +339,8 @@ class Session(Backend):
         if wanted.factor > 1:
             try:
                 self.save()
+            except StepsLost:
+                raise
             except Error as error:
                 raise OutcomeUnknown(f"{info.name!r} has grown, but that is not saved: {error}") from error
 

@@ -30,7 +30,10 @@ fn kept_fetches_are_bounded_for_the_cluster_and_unused_workspaces_give_way() {
 
     world.elect();
     world.open(&mut client).unwrap();
-    assert!(total(&world) <= 32 * MIB);
+    assert!(total(&world) <= 80 * MIB);
+    let has_steps_in_flight =
+        world.ledger.workspaces.values().all(|it| it.fetches.get(StepNumber(17)).is_some());
+    assert!(has_steps_in_flight, "a broken connection would expire their results");
     let before = own(&world);
     world.pass(seconds(40));
     assert!(total(&world) <= before + 16 * MIB);

@@ -1,0 +1,22 @@
+# Untried leads
+
+The test passes on the clients, the operator's tools and the fixes since `dd8ab6c7` saw each of these once, or only read it in the code. None has a test. [The thirteenth check](promise-check-13.md) has its own.
+
+| Area | Seen | Only read |
+|---|---|---|
+| Values | 1e300 written to a float32 variable becomes infinity. An int64 tensor assigned to an int32 variable wraps. A feed drops a masked array's mask. `embedding_bag` of an integer table truncates float weights. `data.batch()` in `sw.scan` gives one batch in every round | |
+| Graphs | `einsum` does not stretch a dynamic length of 1. `sw.scan` over no rows gives the shape (0, 0). A pyarrow array of booleans is refused as a feed | Dropout's streams follow the order in which calls are built |
+| ONNX | PyTorch's exports of a wholly masked attention row and of `logaddexp` differ from PyTorch, and are not refused. `ReduceMax` over a dynamic empty axis fails | |
+| Files | Rows in a file named like `user_info.json` are left out. In CSV with a space after each comma, one quote strips the leading spaces of all text. Two empty partitions that are linked to one file are refused. Some of DuckDB's files of version 2 fail the step | |
+| Tables | | `load_weights` may overwrite a buffer that a server set itself. A client that is killed just after a restore leaves an empty index. A replay after a recompile in mid-loop may give `KeyConflict`. The comparison with PyTorch ignores a container's memory limit. Two growths of one table at once drop each other's stand-ins |
+| Loops | | A finished loop that is run again returns its earlier final save with no check of its parts. Slices of one large PyTorch tensor may fill an evaluation's replay buffer at once |
+| Stores | On a wholly full store a drop frees nothing. A tombstone that is cut short keeps `store check` failing. A copied workspace cannot be forked until it has been opened | A mirrored `.copying` mark may undo a drop. The `apply` of two releases take different locks. A backup taken during a `store copy` may fail its check. A mirror with a stale `identity` may pass it |
+| Masters | A leader whose standard error blocks is replaced after 12 s. With 30 idle workspaces of 400 shards, a drain of two machines took 18 s, where `dd8ab6c7` took 4.6 | Vacant slots from `masters add` may keep the log's version from rising. To reserve a name that another user has does nothing |
+
+## Tests that failed on an overloaded machine
+
+Each failed once, with a load of 80 to 190 on 32 cores, and is unchanged.
+
+- `test_a_link_that_other_traffic_fills_is_not_taken_for_cut`, as it has before.
+- `a_thread_that_is_late_was_halted_unless_it_was_runnable`.
+- Two unnamed cases of `test_late_requests.py` with `STEPWISE_EVERY_REQUEST=1`, in a run that was stopped. The test has since been made to allow for an export's varying count of requests, which is only a guess at the cause.
