@@ -225,8 +225,9 @@ def test_a_write_during_growth_is_never_lost(cluster, monkeypatch):
         table, replace = sw.Graph().variable("t", (4,), shards=2), control.replace
         session.read(table)
         monkeypatch.setattr(control, "replace", lambda *args: (other.write(table, 5), replace(*args)))
-        session.grow("t", 2)
-        assert session.read("t").tolist() == [5] * 8
+        with pytest.raises(sw.CheckpointError, match="nothing has changed"):
+            session.grow("t", 2)
+        assert state(session) == {"t": bits(np.full(4, 5, "float32"))}
 
 
 @pytest.mark.parametrize("keeps_state", [False, True])
@@ -323,12 +324,12 @@ def test_a_copy_that_another_growth_has_left_does_not_take_a_tables_place(cluste
             wanted = growth.plan(other.variables()[0], [], 2, 0)
             other.compile(wanted.declare_stand_ins(other.workspace, other.save().id, None))
             other.write(table, 5)
+            monkeypatch.undo()
             return save()
 
         monkeypatch.setattr(session, "save", save_after_another_has_begun)
-        with pytest.raises(sw.CheckpointError, match="nothing has changed"):
-            session.grow("t", 2)
-        assert state(session) == {"t": bits(np.full(4, 5, "float32"))}
+        session.grow("t", 2)
+        assert session.read("t").tolist() == [5] * 8
 
 
 def accumulating(session, name, capacity=8, **options):

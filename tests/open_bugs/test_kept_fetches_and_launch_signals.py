@@ -30,7 +30,6 @@ except KeyboardInterrupt:
 """
 
 
-@known_issue("neighbours_push_out_the_fetches_of_steps_in_flight")
 def test_the_last_sixteen_small_results_can_be_asked_for_again_beside_forty_jobs():
     with sw.local(1, 1) as cluster:
         v = sw.Graph().variable("v", (7500,), "int64", shards=1)
@@ -42,7 +41,7 @@ def test_the_last_sixteen_small_results_can_be_asked_for_again_beside_forty_jobs
         result = None
         with contextlib.suppress(sw.ResultExpired):
             result = own.run(key="batch-0")
-        expect_fixed(result is not None, "the retry raised ResultExpired")
+        assert result is not None, "the retry raised ResultExpired"
 
 
 @known_issue("launch_cuts_short_a_save_after_sigterm")
