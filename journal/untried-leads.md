@@ -11,8 +11,20 @@ The test passes on the clients, the operator's tools and the fixes since `dd8ab6
 | Tables | | `load_weights` may overwrite a buffer that a server set itself. A client that is killed just after a restore leaves an empty index. A replay after a recompile in mid-loop may give `KeyConflict`. The comparison with PyTorch ignores a container's memory limit. Two growths of one table at once drop each other's stand-ins |
 | Loops | | A finished loop that is run again returns its earlier final save with no check of its parts. Slices of one large PyTorch tensor may fill an evaluation's replay buffer at once |
 | Stores | On a wholly full store a drop frees nothing. A tombstone that is cut short keeps `store check` failing. A copied workspace cannot be forked until it has been opened | A mirrored `.copying` mark may undo a drop. The `apply` of two releases take different locks. A backup taken during a `store copy` may fail its check. A mirror with a stale `identity` may pass it |
-| Masters | A leader whose standard error blocks is replaced after 12 s. With 30 idle workspaces of 400 shards, a drain of two machines took 18 s, where `dd8ab6c7` took 4.6 | Vacant slots from `masters add` may keep the log's version from rising. To reserve a name that another user has does nothing |
+| Masters | A leader whose standard error blocks is replaced after 12 s. | Vacant slots from `masters add` may keep the log's version from rising. To reserve a name that another user has does nothing |
 | Drains | The judge's `notices` scenario has never passed whole: its last run stalled before its first notice with two copies. After one notice, copies were still missing 100 s later | A fork forgets a raise of copies if its source has since dropped the variable |
+
+## Drains beside idle workspaces
+
+The test pass on the leader's fixes timed SIGTERM beside idle workspaces of 400 shards, once for each size and build. The cause was not isolated. [Naps and longer rests between reviews](the-leaders-time.md) are the first suspects.
+
+| Workspaces | Machines drained | `e36b00ad` | `dd8ab6c7` |
+|---|---|---|---|
+| 30 | 2 | 18.3 s | 4.6 s |
+| 45, on two cores | 1 | 11 to 14 s | 5 s |
+| 45, on two cores | 2 | 33.8 s | 27.3 s |
+
+In the last row both outlasted the notice of 25 s.
 
 ## Tests that failed on an overloaded machine
 
