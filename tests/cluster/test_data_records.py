@@ -199,16 +199,52 @@ def test_a_merge_is_not_missed_for_want_of_that_releases_samples(tmp_path):
             sw.fit(*night(old, tmp_path / "all.parquet", only_new=True, files_expire=True))
 
 
-@known_issue("renamed_dataset_forgets_its_sources_files")
-def test_a_renamed_dataset_knows_its_sources_files_on_a_later_night(tmp_path):
-    with sw.serial("source") as source, sw.serial() as session:
-        data = sw.data.parquet(g := sw.Graph(), "old", add(tmp_path, 0), {"id": "int64"}, 10)
-        seen = g.variable("seen", MOST_FILES * ROWS, "int64")
-        sw.fit(source.compile(updates=seen.scatter_add(data.batch()["id"], 1)), data)
-        sw.fit(*night(session, add(tmp_path, 1) / "1.parquet", init=sw.init.warm("source"), only_new=True))
-        with contextlib.suppress(sw.InvalidRequest):
-            train(session, tmp_path)
-        expect_fixed(passes(session) == [1, 1], "the source's file was trained on again")
+@pytest.mark.parametrize("is_handed_on", [False, True])
+def test_a_renamed_dataset_knows_its_sources_files_on_a_later_night(workspace, tmp_path, is_handed_on):
+    source, session, init = workspace(), workspace(), None
+    data = sw.data.parquet(g := sw.Graph(), "old", add(tmp_path, 0), {"id": "int64"}, 10)
+    seen = g.variable("seen", MOST_FILES * ROWS, "int64")
+    sw.fit(source.compile(updates=seen.scatter_add(data.batch()["id"], 1)), data)
+    sw.fit(
+        *night(session, add(tmp_path, 1) / "1.parquet", init=sw.init.warm(source.workspace), only_new=True)
+    )
+    if is_handed_on:
+        session, init = workspace(), sw.init.warm(session.workspace)
+    step, data = night(session, add(tmp_path, 2), init=init, only_new=True)
+    with pytest.raises(sw.InvalidRequest, match=r"0\.parquet.*another dataset's name"):
+        sw.fit(step, data)
+    data.resume(session, already_read="0.parquet")
+    sw.fit(step, data)
+    assert train(session, tmp_path, 3, init=init) == [1, 1, 1, 1]
+
+
+def test_weights_from_a_checkpoint_with_no_record_have_an_unknown_one(workspace, tmp_path):
+    """Release 0.3 left the record behind if a warm start made only the weights."""
+    train(first := workspace(), tmp_path, 0)
+    (link := workspace()).write(sw.Graph().variable("seen", MOST_FILES * ROWS, "int64"), first.read("seen"))
+    link.save()
+    step, data = night(
+        session := workspace(), add(tmp_path, 1), init=sw.init.warm(link.workspace), only_new=True
+    )
+    with pytest.raises(sw.InvalidRequest, match="no whole record"):
+        sw.fit(step, data)
+    data.resume(session, already_read="0.parquet")
+    sw.fit(step, data)
+    assert passes(session) == [1, 1]
+
+
+def test_a_record_that_release_0_3_kept_without_only_new_may_lack_the_files_of_0_2(tmp_path):
+    with sw.serial() as source, sw.serial() as old:
+        add(tmp_path, 0)
+        for row in range(ROWS):
+            write(tmp_path / f"later/{row}.parquet", {"id": [ROWS + row]})
+        sw.fit(*night(source, tmp_path / "later"))
+        as_release_0_3_wrote(old, source, "train")
+        step, data = night(old, tmp_path, only_new=True)
+        with pytest.raises(sw.InvalidRequest, match="kept no record"):
+            sw.fit(step, data)
+        data.resume(old, already_read="0.parquet")
+        assert train(old, tmp_path, 2) == [0, 1, 1]
 
 
 def test_no_file_leaves_a_pass_that_goes_on(workspace, tmp_path):

@@ -113,7 +113,7 @@ class Dataset:
     def batch(self) -> dict[str, Tensor | Bag]:
         """The step's batch, by column; or inside `sw.replicate`, the share that the replica reads for itself.
 
-        A step that uses it moves the position on by one.
+        A step has one batch, however often it asks, even in `sw.scan`. It moves the position on by one.
         """
         lanes = replicas.current.get()
         if self._batch is None:

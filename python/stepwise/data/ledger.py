@@ -46,6 +46,8 @@ class Status(enum.IntEnum):
     """In the pass that follows that one."""
     LEFT = 3
     """In a pass that was given up part of the way through."""
+    FOREIGN = 4
+    """Read under another dataset's name, by the source of a warm start."""
 
 
 class Entry(NamedTuple):
@@ -149,6 +151,8 @@ class Ledger(NamedTuple):
             end = at + fixed + (1 + words[at + fixed] if version == _FORMAT else 0)
             entries.append(Entry._make([*words[at : at + fixed], tuple(words[at + fixed + 1 : end])]))
             at = end + unused
+        # Release 0.3 began a ledger after 0.2 with no sign of it. Only `only_new` would have shown that.
+        is_partial = is_partial or (version != _FORMAT and switch < 0)
         rest = bool(is_planned), OLD_SAMPLES if unused else columns, bool(is_partial), followed
         return Ledger(order, contents, layout, switch, Ledger.meanings_in(array), entries, *rest)
 

@@ -193,7 +193,8 @@ class _Arrival:
             has_rival = last and last.is_whole and last.record != Record.EMPTY and last.tag != tag
             if name not in theirs:
                 if not has_rival and (is_whole or not (origin.mark or last)):
-                    self._set(name, origin)
+                    is_unknown = is_whole and not theirs
+                    self._set(name, origin._replace(record=Record.UNKNOWN) if is_unknown else origin)
                 continue
             if is_followed and _last_origin(self._session, name, self.held).tag == tag:
                 # A serial workspace that is made anew has the same ids for other checkpoints.

@@ -100,15 +100,42 @@ class _Past:
         """Whether other files than the known ones may have been read."""
         self.known: list[Entry] = []
         """Those of a pass that is under way are `FIRST`."""
+        self._foreign: list[Entry] = []
+        """Those that the model has had under other datasets' names."""
         self.position = 0
         """How far that pass has come."""
         if state and self.ledger:
             self._settle(self.ledger, state.position, math.inf if state.last.steps < 0 else state.last.steps)
-        self.found = match(self.known, self.entries, [file.digest is not None for file in self.files])
+        self.found = self._match(self.known)
         self._missing = {index for index, it in enumerate(self.known) if it.rows}.difference(self.found)
         """The known files that are not among the wanted."""
         self._gone = self._find_gone()
         """Those that have left a folder that has just been listed, or that the program lets go."""
+
+    def _match(self, entries: list[Entry]) -> list[int | None]:
+        return match(entries, self.entries, [file.digest is not None for file in self.files])
+
+    def adopt(self, states: Collection[State]) -> None:
+        """Remembers the files of other datasets' records, for any later night that names them."""
+        known = (it for state in states for it in _Past(self._wanted, state).ever_read())
+        held = {it[:3] for it in self._foreign}
+        adopted = {
+            it[:3]: it._replace(status=Status.FOREIGN, sample=()) for it in known if it[:3] not in held
+        }
+        self._foreign += adopted.values()
+        if self.ledger:
+            self.ledger = self.ledger._replace(entries=[*self.ledger.entries, *adopted.values()])
+
+    def ever_read(self) -> list[Entry]:
+        return [it for it in (*self.known, *self._foreign) if it.rows]
+
+    def refuse_foreign(self) -> None:
+        pairs = zip(self.files, self.found, self._match(self._foreign), strict=True)
+        for file in (file for file, own, other in pairs if own is None and other is not None):
+            raise Refusal(
+                f"has files such as {file.name} that its model's source has read under another "
+                f"dataset's name. {_SAY_WHAT_WAS_READ}"
+            )
 
     def _find_gone(self) -> set[int]:
         present = self._wanted.survey.present if self._missing else ()
@@ -240,7 +267,9 @@ class _Past:
         switch = end if ledger.switch < 0 else ledger.switch
         spans: dict[int, tuple[float, float]] = {Status.FIRST: (0, switch), Status.SECOND: (switch, end)}
         for entry in ledger.entries:
-            if entry.status not in spans:
+            if entry.status == Status.FOREIGN:
+                self._foreign.append(entry)
+            elif entry.status not in spans:
                 self.known.append(entry)
             elif position >= spans[entry.status][1]:
                 self.known.append(entry._replace(status=Status.FINISHED))
@@ -284,7 +313,8 @@ class _Past:
         ]
         samples = [() if index is None else self.known[index].sample for index in self.found]
         own = [self.entries[at]._replace(status=statuses[at], sample=samples[at]) for at in sorted(statuses)]
-        ledger = Ledger(*self._wanted.this[:2], self._wanted.layout, switch, self.meanings(), others + own)
+        entries = self._foreign + others + own
+        ledger = Ledger(*self._wanted.this[:2], self._wanted.layout, switch, self.meanings(), entries)
         last = self.ledger or ledger
         return ledger._replace(
             sampled_columns=last.sampled_columns, is_partial=self.is_partial, followed=last.followed
@@ -338,10 +368,15 @@ def next_new_pass(
 ) -> Plan | None:
     """Like `next_pass`, for `only_new`."""
     past, is_vouched = _Past(wanted, heritage.state or state), already_read is not None
+    past.adopt(heritage.renamed)
+    is_under_way = state.last[:2] == wanted.this[:2] and state.position < state.last.steps
+    goes_on = is_under_way and not (already_read or heritage.state)
     if not is_vouched:
         _refuse_doubtful(wanted, past, heritage)
-    is_under_way = state.last[:2] == wanted.this[:2] and state.position < state.last.steps
-    if is_under_way and not (already_read or heritage.state):
+        # A pass that has been planned has been checked, or vouched for.
+        if heritage.renamed or not goes_on:
+            past.refuse_foreign()
+    if goes_on:
         if past.ledger is None:
             return None
         ledger = past.ledger._replace(meanings=past.meanings(), is_planned=True)
@@ -351,7 +386,7 @@ def next_new_pass(
                 past.refuse_copies()
             ledger = past.with_samples(ledger)
         plan = Plan(None, state.last, ledger._replace(followed=heritage.token or ledger.followed))
-        return None if plan.ledger == past.ledger else plan
+        return None if plan.ledger == past.ledger and not heritage.renamed else plan
     if past.is_partial and past.new() and not is_vouched:
         raise Refusal(f"{_UNRECORDED}. {_SAY_WHAT_WAS_READ}")
     plan = _next_new_files(wanted, _reviewed(past, already_read), is_vouched)
@@ -363,12 +398,6 @@ def _refuse_doubtful(wanted: Wanted, past: _Past, heritage: Heritage) -> None:
     if heritage.is_unknown:
         raise Refusal(f"trains weights that came with no whole record of their files. {_SAY_WHAT_WAS_READ}")
     own = past.progress()
-    for state in heritage.renamed:
-        for at in (at for at in _Past(wanted, state).among(*Status) if own[at] is None):
-            raise Refusal(
-                f"has files such as {past.files[at].name} that its model's source has read under another "
-                f"dataset's name. {_SAY_WHAT_WAS_READ}"
-            )
     others = _Past(wanted, heritage.rival).progress() if heritage.rival or heritage.is_cold else own
     for at in (at for at, it in enumerate(others) if it != own[at]):
         raise Refusal(
