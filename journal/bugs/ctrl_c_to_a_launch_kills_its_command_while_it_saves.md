@@ -8,4 +8,4 @@
 
 **Test.** `test_an_interrupted_command_keeps_its_cluster_until_it_has_saved` in `tests/launch/test_signals.py`.
 
-**Cost.** SIGINT to the launcher alone must be sent twice.
+**Cost.** SIGINT to the launcher alone had to be sent twice, until [a later fix](launch_cuts_short_a_save_after_sigterm.md).

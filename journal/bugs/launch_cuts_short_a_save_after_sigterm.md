@@ -1,9 +1,15 @@
 # A launch cuts short a save after SIGTERM
 
-**Still open.** (other) A program under `stepwise launch` cannot save at SIGTERM if a shell stands between them, and gets the signal twice if it was sent to the whole group, as by `timeout`. Start it with `exec`, and have its handler ignore a second SIGTERM.
+**Found by** the test pass on fixes.
 
-The test pass on fixes found it. After SIGTERM to the group, the second signal interrupted the save in three runs of four. Under `bash -c`, the shell died and the cluster ended before the save in both of two runs.
+**How it showed.** After SIGTERM to the group, a second signal interrupted the save in three runs of four. Under `bash -c`, the shell died and the cluster ended before the save. SIGINT to the launcher alone stopped nothing.
 
-The cause is `wait_for` in `launch/__main__.py`. It passes SIGTERM on to a command that shares its group, and waits only for that one process. No fix has been tried.
+**Cause.** The launcher guessed from a signal's number whether the command had it too, and waited for only one process.
 
-`tests/open_bugs/test_kept_fetches_and_launch_signals.py` shows the case of the shell.
+**Fix.** `launch/_command.py` keeps an idle process in its group, whose death shows that the group was signalled. Otherwise it passes the signal on: SIGINT to all the command's processes, and SIGTERM to each whose parent has gone. It then waits for them all. It knows them by a variable in their environment.
+
+A process group for the command was rejected. It would lose the terminal, Ctrl-Z and a SIGKILL to the launcher's group, and a signal to a whole job would still come twice.
+
+**Test.** `test_a_signal_reaches_the_program_once_and_it_has_time_to_save` and the test after it, in `tests/launch/test_signals.py`.
+
+**Cost.** A signal to the launcher alone is passed on half a second later. A background job that ignores Ctrl-C keeps the cluster until the second.

@@ -6,4 +6,4 @@ The test pass on fixes found it. Beside 40 users who fetched 60 KB a step, a loo
 
 The cause is the cluster's bound in `sharing/kept_fetches.rs`. It divides 24 MiB evenly, whether or not a fetch has reached its client. That is ten such steps for each of 41 jobs, and `fit` has 16 in flight. Delivered fetches should give way first.
 
-`tests/open_bugs/test_kept_fetches_and_launch_signals.py` shows it.
+`tests/cluster/test_kept_fetches_beside_jobs.py` shows it.

@@ -33,6 +33,22 @@ except KeyboardInterrupt:
     session.save()
     sys.exit(7)
 """
+COUNTS_SIGNALS = """
+import os, signal, time
+import stepwise as sw
+
+heard = []
+for number in (signal.SIGINT, signal.SIGTERM):
+    signal.signal(number, lambda number, _: heard.append(number))
+session = sw.connect(os.environ["STEPWISE_ADDRESS"], "job")
+session.write(sw.Graph().variable("w", ()), 1.0)
+print("training", flush=True)
+while not heard:
+    time.sleep(0.001)
+time.sleep(2)
+session.save()
+print(*heard)
+"""
 FORKS = """
 import os, time
 import stepwise as sw
@@ -74,6 +90,34 @@ def test_an_interrupted_command_keeps_its_cluster_until_it_has_saved(start, send
     )
     send(launcher.pid, number)
     assert launcher.wait(180) == 7
+
+
+@pytest.mark.parametrize(
+    ("line", "send", "number"),
+    [
+        ("exec {}", os.kill, signal.SIGINT),
+        ("exec {}", os.killpg, signal.SIGTERM),
+        ("{}; true", os.kill, signal.SIGINT),
+        ("{}; true", os.kill, signal.SIGTERM),
+        ("{}; true", os.killpg, signal.SIGTERM),
+    ],
+)
+def test_a_signal_reaches_the_program_once_and_it_has_time_to_save(start, tmp_path, line, send, number):
+    (tmp_path / "train.py").write_text(COUNTS_SIGNALS)
+    size, line = ("--parameter-tasks=1", "--compute-tasks=1"), line.format(f"{sys.executable} train.py")
+    launcher = start(executable(), "launch", "slurm", *size, "--", "sh", "-c", line)
+    send(launcher.pid, number)
+    assert launcher.communicate(timeout=60)[0].split() == [b"%d" % number]
+
+
+def test_a_second_signal_kills_a_program_whose_shell_has_gone(start):
+    size, line = ("--parameter-tasks=1", "--compute-tasks=1"), "(trap '' TERM; echo; exec sleep 600); true"
+    launcher = start(executable(), "launch", "slurm", *size, "--", "sh", "-c", line)
+    launcher.terminate()
+    with pytest.raises(subprocess.TimeoutExpired):
+        launcher.wait(3)
+    eventually(lambda: launcher.terminate() or launcher.poll() is not None)
+    launcher.communicate(timeout=60)
 
 
 def test_a_forked_child_does_not_keep_a_killed_launchers_cluster(start, tmp_path):

@@ -1,0 +1,90 @@
+"""Runs a launch's command, so that an interrupt reaches its processes once and they have time to save.
+
+The command stays in the launcher's process group, so that it keeps the terminal. A signal may therefore have
+reached it already, and a witness in the same group shows whether it has.
+"""
+
+import contextlib
+import logging
+import os
+import signal
+import subprocess
+import time
+import uuid
+from pathlib import Path
+from typing import NamedTuple
+
+ECHO_SECONDS = 0.5
+"""Signals this close together are one, sent both to the launcher and to its group."""
+POLL_SECONDS = 0.05
+MARK = "STEPWISE_LAUNCH"
+"""By this variable the command's processes are known, even once their parents have gone."""
+
+
+class Member(NamedTuple):
+    parent: int
+    group: int
+
+
+def run(command: list[str], environment: dict[str, str]) -> int:
+    """Gives its status. After a first signal it waits for all its processes, and a second kills them."""
+    heard: list[tuple[float, int]] = []
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda number, _: heard.append((time.monotonic(), number)))
+    mark = uuid.uuid4().hex
+    with (
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as witness,
+        subprocess.Popen(command, env=environment | {MARK: mark}) as process,
+    ):
+        has_ended = False
+        while not heard and not has_ended:
+            has_ended = process.poll() is not None
+            time.sleep(POLL_SECONDS)
+        if heard:
+            logging.warning("waiting for the command to end. Interrupt again to kill it")
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                witness.wait(ECHO_SECONDS)
+            see_out(process, mark, heard, has_reached_group=witness.returncode is not None)
+        return process.wait()
+
+
+def see_out(
+    process: subprocess.Popen[bytes], mark: str, heard: list[tuple[float, int]], has_reached_group: bool
+) -> None:
+    """Passes the first signal on to those that lack it, and waits until none is left."""
+    (first_at, number), family = heard[0], family_of(process, mark)
+    untold = set(family)
+    # A shell takes no notice of SIGINT until its child ends, so that goes to all at once, as from a terminal.
+    if has_reached_group or number == signal.SIGINT:
+        group = {pid for pid, member in family.items() if member.group == os.getpgrp()}
+        untold -= group
+        send(set() if has_reached_group else group, number)
+    while family:
+        # A parent may pass it on itself, or need its workers while it saves.
+        eldest = {pid for pid, member in family.items() if member.parent not in family}
+        send(eldest & untold, number)
+        untold -= eldest
+        if heard[-1][0] - first_at > ECHO_SECONDS:
+            send(set(family), signal.SIGKILL)
+        time.sleep(POLL_SECONDS)
+        family = family_of(process, mark)
+
+
+def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
+    """The command and what it has started, but for daemons, which have sessions of their own."""
+    family, is_running = {}, process.poll() is None
+    for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
+        is_command, folder = is_running and pid == process.pid, Path(f"/proc/{pid}")
+        with contextlib.suppress(OSError):
+            if is_command or (
+                os.getsid(pid) == os.getsid(0) and mark.encode() in (folder / "environ").read_bytes()
+            ):
+                _, parent, group, *_ = (folder / "stat").read_bytes().rpartition(b")")[2].split()
+                family[pid] = Member(int(parent), int(group))
+    return family
+
+
+def send(pids: set[int], number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.kill(pid, number)
