@@ -27,7 +27,6 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 
 ## Gaps in access and limits that the documents state
 
-- An agent gives a large fetch or read to any user with credentials who names its random 64-bit id, whoever owns the workspace. No public call gives or takes that id.
 - A task's tensors and heap can be read by its machine's other tasks, and forked workers share one address layout. So nothing would contain a flaw of memory safety ([more](waking-tasks-together.md)).
 - A user can take a task about a quarter past its memory limit. Warm starts and saves on a slow store add up to five eighths, and an eighth for each further user ([more](a-third-attack.md)).
 - A user can fill a store that is smaller than `store_bytes`, which is 16 TiB with no quota. Each agent enforces an upload's size alone, with slack.

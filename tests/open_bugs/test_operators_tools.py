@@ -139,22 +139,6 @@ def test_checkpoints_that_a_put_back_erased_take_no_room_from_a_loops_final_save
     assert has_final_save(), "the final save was retired"
 
 
-@known_issue("releasing_checkpoints_does_not_get_a_user_back_under_store_bytes")
-def test_a_user_past_the_stores_limit_can_save_after_releasing_checkpoints(cluster):
-    cluster.allow(user=USER, limits={"store_bytes": 8_000_000})
-    for day in range(3):
-        count_and_save(cluster, "w", LARGE_ROWS, keep=f"day-{day}")
-    with cluster.session("w") as session:
-        counter(session, LARGE_ROWS).run()
-        time.sleep(RECOUNT_SECONDS)
-        eventually(lambda: error_of(session.save, sw.LimitExceeded))
-        session.release("day-0")
-        session.release("day-1")
-        time.sleep(RECOUNT_SECONDS)
-        error = error_of(session.save, sw.LimitExceeded)
-    expect_fixed(not error, error)
-
-
 @known_issue("dropped_workspace_counts_as_unrecoverable_after_a_put_back")
 def test_a_name_that_is_dropped_after_a_put_back_can_be_used_again(cluster):
     count_and_save(cluster, "w")

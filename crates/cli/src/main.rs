@@ -119,7 +119,7 @@ fn start(arguments: Vec<OsString>) -> ExitCode {
     };
     outcome.map_or_else(
         |error: anyhow::Error| {
-            eprintln!("stepwise: {error:#}");
+            eprintln!("stepwise: {}", table::printable(&format!("{error:#}")));
             ExitCode::FAILURE
         },
         |()| ExitCode::SUCCESS,

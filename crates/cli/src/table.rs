@@ -7,6 +7,7 @@ pub struct Table<const COLUMNS: usize>(Vec<[String; COLUMNS]>);
 
 impl<const COLUMNS: usize> Table<COLUMNS> {
     pub fn new(heading: [&str; COLUMNS], rows: impl IntoIterator<Item = [String; COLUMNS]>) -> Self {
+        let rows = rows.into_iter().map(|row| row.map(|cell| one_line(&cell)));
         Self(std::iter::once(heading.map(str::to_uppercase)).chain(rows).collect())
     }
 }
@@ -21,6 +22,24 @@ impl<const COLUMNS: usize> fmt::Display for Table<COLUMNS> {
             writeln!(f, "{}", cells.join("  ").trim_end())
         })
     }
+}
+
+/// Text that cannot steer a terminal, though users have chosen names in it. JSON stays valid.
+pub fn printable(text: &str) -> String {
+    escaped(text, &['\n', '\t'])
+}
+
+/// The same, for text that must not begin another line.
+pub fn one_line(text: &str) -> String {
+    escaped(text, &[])
+}
+
+fn escaped(text: &str, allowed: &[char]) -> String {
+    let shown = |it: char| match it.is_control() && !allowed.contains(&it) {
+        true => format!("\\u{:04x}", u32::from(it)),
+        false => it.into(),
+    };
+    text.chars().map(shown).collect()
 }
 
 /// A number with commas between its thousands.

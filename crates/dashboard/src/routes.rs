@@ -42,12 +42,21 @@ pub async fn answer(
         _ if is_rebound(&monitor, from, &request) => {
             text(StatusCode::FORBIDDEN, "that is not this host's name")
         }
-        (_, Some(Peer::User(name))) if monitor.state().vitals_report.revoked.contains(&name) => {
-            text(StatusCode::FORBIDDEN, format!("the user '{name}' has been revoked"))
-        }
         (_, Some(Peer::Node)) => route(&monitor, None, request).await,
-        (_, Some(Peer::User(name))) => route(&monitor, Some(name), request).await,
+        (_, Some(Peer::User(name))) => match refusal(&monitor, &name) {
+            Some(refusal) => refusal,
+            None => route(&monitor, Some(name), request).await,
+        },
     }
+}
+
+/// The answer for a user who is not known to have access.
+fn refusal(monitor: &Monitor, user: &String) -> Option<Response> {
+    let state = monitor.state();
+    if state.vitals_report.revoked.contains(user) {
+        return Some(text(StatusCode::FORBIDDEN, format!("the user '{user}' has been revoked")));
+    }
+    state.vitals_report.doubt_of_revocations.as_ref().map(|why| text(StatusCode::SERVICE_UNAVAILABLE, why))
 }
 
 /// Whether this may be a page from elsewhere, whose owner has pointed its name at the loopback address.

@@ -65,6 +65,7 @@ impl Roots {
     pub(crate) fn open(&self, place: &str) -> Result<Object> {
         if place.starts_with("s3://") {
             let (bucket, name) = self.bucket_of(place)?;
+            check_outside_stores(place, name.as_ref())?;
             return Object::in_bucket(bucket, name).map_err(|error| match error.kind() {
                 ErrorKind::TimedOut => DataError::unreachable(place, error),
                 _ => DataError::file(place, error),
@@ -98,9 +99,11 @@ impl Roots {
             if is_inside { failed(error) } else { forbidden() }
         })?;
         let handle = format!("/proc/self/fd/{}", held.as_raw_fd());
-        if !self.holds(&fs::read_link(&handle).map_err(failed)?, path) {
+        let real = fs::read_link(&handle).map_err(failed)?;
+        if !self.holds(&real, path) {
             return Err(forbidden());
         }
+        check_outside_stores(place, &real.to_string_lossy())?;
         if !held.metadata().map_err(failed)?.is_file() {
             return Err(DataError::file(place, "it is not a plain file"));
         }
@@ -112,6 +115,24 @@ impl Roots {
         let mut roots = Vec::from_iter(&self.folders);
         roots.sort_by_key(|root| !real.starts_with(root) && !named.starts_with(root));
         roots.iter().any(|root| root.canonicalize().is_ok_and(|root| real.starts_with(root)))
+    }
+}
+
+/// Rule: a workspace's saved values are read only through its checkpoints, by those who may open it.
+///
+/// Its folder, `workspaces/NAME-HASH-SERIAL/`, is known by that name. So backups are covered too, and a store that hangs holds up no read.
+fn check_outside_stores(place: &str, real: &str) -> Result<()> {
+    let is_of_workspace = |folder: &str| {
+        let ends = folder.rsplit('-').take(3).filter(|it| it.bytes().all(|it| it.is_ascii_hexdigit()));
+        ends.map(str::len).eq([10, 10, 16])
+    };
+    let mut pairs = real.split('/').zip(real.split('/').skip(1));
+    match pairs.any(|(above, folder)| above == "workspaces" && is_of_workspace(folder)) {
+        true => Err(DataError::file(
+            place,
+            "it is in a checkpoint store. Use `sw.init.from_checkpoint`, or export it",
+        )),
+        false => Ok(()),
     }
 }
 

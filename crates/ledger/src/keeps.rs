@@ -35,6 +35,8 @@ pub enum KeepEdit {
     LoopEnd(Serial, usize),
     /// The checkpoint has no name, and no longer counts as the end of a loop.
     Release(Serial),
+    /// The checkpoint goes, though it is among the newest. It has no other reason to stay.
+    Retire(Serial),
 }
 
 impl Keeps {

@@ -44,7 +44,7 @@ impl Metadata {
         self.checkpoints.iter().map(|state| self.summary_of(state)).collect()
     }
 
-    /// Makes the change, and retires no checkpoint.
+    /// Makes the change, and retires no other checkpoint.
     pub fn edit_keeps(&mut self, edit: &KeepEdit) {
         let Keeps { names, loop_ends } = &mut self.keeps;
         match edit {
@@ -59,6 +59,7 @@ impl Metadata {
                 names.retain(|_, named| named.checkpoint != checkpoint);
                 loop_ends.retain(|&other| other != checkpoint);
             }
+            &KeepEdit::Retire(checkpoint) => self.checkpoints.retain(|state| state.serial != checkpoint),
         }
         assert!(self.has_what_it_keeps(), "only a checkpoint that exists is kept");
     }

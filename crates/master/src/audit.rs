@@ -1,7 +1,7 @@
 //! Logs who opened, shared, restored or dropped what, and every other change that is not part of training.
 //!
-//! Each gets two lines under the target `stepwise::audit`: one when it is asked for, and one when it is answered. A
-//! leader that dies in between leaves only the first, and the change may then have been made.
+//! Each gets two lines under the target `stepwise::audit`: one when it is asked for, and one when it is answered or its
+//! client goes. A leader that dies in between leaves only the first, and the change may then have been made.
 
 use std::collections::HashMap;
 use std::fmt::{
@@ -45,7 +45,10 @@ impl Audit {
     }
 
     pub fn disconnected(&mut self, id: ConnectionId) {
-        self.0.remove(&id);
+        let Some(caller) = self.0.remove(&id) else { return };
+        for asked in caller.unanswered.values().filter_map(|it| it.logged.as_ref()) {
+            caller.log(asked, "unknown: the client has gone, and the change may still be made");
+        }
     }
 
     /// Logs a request. `session_in` is the workspace in which the connection has its session, as the leader has bound it.

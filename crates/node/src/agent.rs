@@ -253,11 +253,12 @@ impl AgentProcess {
         match event {
             LeaderEvent::Refused(reason) => return Err(WorkerError::Refused(reason)),
             LeaderEvent::Joined(welcome, reports) => {
-                let (cluster, machine) = (welcome.cluster, welcome.machine);
+                let (cluster, machine, consigns) = (welcome.cluster, welcome.machine, welcome.consigns);
                 if self.agent.welcome(welcome) {
                     self.mesh.identify(cluster.0, machine.0);
                     self.side_links.identify(machine);
                     self.uploads.report_to(&reports);
+                    self.uploads.consignments.reset(consigns);
                     self.reports = Some(reports);
                     self.speak();
                     self.heartbeat(false);
@@ -286,6 +287,11 @@ impl AgentProcess {
             LeaderEvent::Command(Command::GrantUpload(grant)) => self.uploads.grant(grant),
             LeaderEvent::Command(Command::RevokeUpload(id)) => self.uploads.revoke(id),
             LeaderEvent::Command(Command::ShareStore(share)) => self.uploads.share_store(share),
+            LeaderEvent::Command(Command::Consign(id, user)) => self.uploads.consignments.consign(id, user),
+            LeaderEvent::Command(command @ Command::Discard(_, id)) => {
+                self.obey(command);
+                self.uploads.consignments.forget(id);
+            }
             LeaderEvent::Command(command) => self.obey(command),
         }
         Ok(ControlFlow::Continue(()))

@@ -5,6 +5,7 @@ mod agent;
 mod backoff;
 mod children;
 mod code_pages;
+mod consignments;
 mod data;
 mod delays;
 mod depot_server;

@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
+use super::consignments::Consignments;
 use super::depot_server::{DepotServer, Reports};
 use super::side_links::Inlet;
 use super::store_shares::{SHARE_POLL, StoreShares, folder_of};
@@ -36,7 +37,7 @@ const MOST_PIECE_BYTES: usize = 256 << 20;
 /// What a piece may have beside its ids and values.
 const MOST_STRUCTURE_BYTES: usize = 1 << 10;
 /// A client may get here before the leader's grant does.
-const GRANT_WAIT: Duration = Duration::from_secs(5);
+pub(super) const GRANT_WAIT: Duration = Duration::from_secs(5);
 /// A connection that brings no piece for this long is closed.
 const IDLE: Duration = Duration::from_secs(60);
 /// An upload's budget is remembered for this long after its lease, unless a leader says that it has ended.
@@ -59,6 +60,7 @@ struct Share {
 }
 
 pub(super) struct UploadServer {
+    pub consignments: Consignments,
     port: u16,
     runtime: Handle,
     grants: watch::Sender<Grants>,
@@ -89,7 +91,8 @@ impl UploadServer {
             .enable_all()
             .build()?;
         let reports = watch::Sender::new(None);
-        let depot = DepotServer { depot, reports: reports.subscribe() };
+        let consignments = Consignments::default();
+        let depot = DepotServer { depot, consignments: consignments.clone(), reports: reports.subscribe() };
         runtime.spawn(depot.clone().keep_ticking());
         let mut listener = runtime
             .block_on(Listener::bind(&address.to_string(), security, true))
@@ -112,6 +115,7 @@ impl UploadServer {
         let handle = runtime.handle().clone();
         std::thread::Builder::new().name("uploads".into()).spawn(move || runtime.block_on(accept))?;
         Ok(Self {
+            consignments,
             port,
             runtime: handle,
             grants,
@@ -171,7 +175,7 @@ async fn serve(
     inlet: Inlet,
 ) -> Option<()> {
     let permit = share.connections.try_acquire().ok()?;
-    let is_node = connection.peer == Peer::Node;
+    let peer = connection.peer.clone();
     let (mut answers, mut messages) = connection.split::<UploadAnswer, UploadMessage>();
     timeout(GRANT_WAIT, messages.next_size()).await.ok()?.ok().filter(|&bytes| bytes <= MOST_BEGIN_BYTES)?;
     let id = match timeout(GRANT_WAIT, messages.recv()).await.ok()?.ok()? {
@@ -180,9 +184,9 @@ async fn serve(
             // Idle links to the depot must leave room for uploads.
             let _link = share.depot_links.try_acquire().ok()?;
             drop(permit);
-            return depot.serve(answers.retyped(), messages.retyped()).await;
+            return depot.serve(peer, answers.retyped(), messages.retyped()).await;
         }
-        UploadMessage::SideLink(from) if is_node => {
+        UploadMessage::SideLink(from) if peer == Peer::Node => {
             drop(permit);
             return inlet.serve(from, answers.retyped(), messages.retyped()).await;
         }

@@ -104,6 +104,9 @@ pub struct VitalsReport {
     pub slow_machines: Vec<String>,
     /// The users whose access has ended. Only a node is told.
     pub revoked: Vec<String>,
+    /// Why that list may be incomplete. No user is shown anything meanwhile.
+    #[serde(default)]
+    pub doubt_of_revocations: Option<String>,
     /// Those that the caller may open.
     pub workspaces: Vec<Vitals>,
     /// How much `stepwise store clean` would free of what an earlier release wrote. Only a node is told.

@@ -84,7 +84,7 @@ pub(super) fn open(config: Config, workspace: &str, owner: Option<String>) -> an
 }
 
 pub(super) fn show(text: impl std::fmt::Display) -> anyhow::Result<()> {
-    match write!(std::io::stdout(), "{text}") {
+    match write!(std::io::stdout(), "{}", crate::table::printable(&text.to_string())) {
         Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }

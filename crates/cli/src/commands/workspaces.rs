@@ -9,7 +9,7 @@ use stepwise_protocol::client::{Checkpoint, Reply, Request};
 use stepwise_protocol::watch::{Vitals, VitalsReport, Watch};
 
 use super::target::{Target, show};
-use crate::table::{Table, count, span};
+use crate::table::{Table, count, one_line, span};
 
 const WORKSPACES_EXAMPLES: &str = "\
 Examples:
@@ -76,49 +76,53 @@ pub(super) fn describe(vitals_report: &VitalsReport) -> String {
         "lost",
         "epoch",
     ];
-    let mut text = match vitals_report.workspaces.as_slice() {
+    let table = match vitals_report.workspaces.as_slice() {
         [] => "There are no workspaces that you may open.\n".into(),
         workspaces => Table::new(heading, workspaces.iter().map(row)).to_string(),
     };
+    let mut notes = Vec::new();
     for Vitals { status, last_rollback, .. } in &vitals_report.workspaces {
         if status.missing_copies > 0 {
-            text += &format!("{}: {} shards have missing copies\n", status.name, status.missing_copies);
+            notes.push(format!("{}: {} shards have missing copies", status.name, status.missing_copies));
         }
         if let Some(progress) = status.saving.filter(|progress| progress.left_bytes > 0) {
             let (written, left) = (ByteSize(progress.written_bytes), ByteSize(progress.left_bytes));
-            text += &format!("{}: saving: {written} written, {left} to go\n", status.name);
+            notes.push(format!("{}: saving: {written} written, {left} to go", status.name));
         }
         if status.damaged_parts > 0 {
             let which = match status.is_checkpoint_damaged {
                 true => "its newest checkpoint cannot be restored, so save now",
                 false => "only older checkpoints need them",
             };
-            text +=
-                &format!("{}: {} checkpoint parts are damaged: {which}\n", status.name, status.damaged_parts);
+            notes.push(format!(
+                "{}: {} checkpoint parts are damaged: {which}",
+                status.name, status.damaged_parts
+            ));
         }
-        text.extend(last_rollback.iter().map(|why| format!("{}: last rolled back: {why}\n", status.name)));
+        notes.extend(last_rollback.iter().map(|why| format!("{}: last rolled back: {why}", status.name)));
     }
-    text.extend(
-        vitals_report.store_error.iter().map(|error| format!("The checkpoint store is failing: {error}\n")),
+    notes.extend(
+        vitals_report.store_error.iter().map(|error| format!("The checkpoint store is failing: {error}")),
     );
     if let Some(bytes @ 1..) = vitals_report.reclaimable_bytes {
-        text += &format!(
-            "The checkpoint store keeps {} that an earlier release wrote and nothing needs. `stepwise store clean` frees it\n",
+        notes.push(format!(
+            "The checkpoint store keeps {} that an earlier release wrote and nothing needs. `stepwise store clean` frees it",
             ByteSize(bytes)
-        );
+        ));
     }
-    text + &describe_unrecovered(vitals_report)
+    table + &lines(notes) + &describe_unrecovered(vitals_report)
 }
 
 fn describe_unrecovered(vitals_report: &VitalsReport) -> String {
     let VitalsReport { unrecoverable, recovering, .. } = vitals_report;
-    let lost = unrecoverable.iter().map(|why| format!("A workspace cannot be recovered: {why}\n"));
-    lost.chain(
-        recovering
-            .iter()
-            .map(|name| format!("{name}: its history is being read from the checkpoint store\n")),
-    )
-    .collect()
+    let lost = unrecoverable.iter().map(|why| format!("A workspace cannot be recovered: {why}"));
+    let awaited =
+        recovering.iter().map(|name| format!("{name}: its history is being read from the checkpoint store"));
+    lines(lost.chain(awaited))
+}
+
+fn lines(notes: impl IntoIterator<Item = String>) -> String {
+    notes.into_iter().map(|note| one_line(&note) + "\n").collect()
 }
 
 fn row(vitals: &Vitals) -> [String; 12] {

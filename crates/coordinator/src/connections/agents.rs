@@ -250,6 +250,7 @@ impl Coordinator {
             identity: cx.ledger.store_identity(),
             leader,
             masters,
+            consigns: true,
         };
         cx.command(id, Command::Welcome(welcome));
         let told =

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use stepwise_program::MachineId;
 use stepwise_protocol::client::{Error, MOST_COLLECTED};
-use stepwise_protocol::control::ChoreOutput;
+use stepwise_protocol::control::{ChoreOutput, Command};
 use stepwise_protocol::parcel::{Item, ParcelId, Purpose, absent_layouts};
 
 use super::client::Binding;
 use crate::Coordinator;
-use crate::io::ConnectionId;
+use crate::io::{ConnectionId, Effect};
 
 /// A client is dropped if it says nothing for this long while an agent keeps an answer for it.
 const COLLECTOR_SILENCE: Duration = Duration::from_secs(30);
@@ -39,6 +39,10 @@ impl Coordinator {
             }
         }
         self.cx.announce_parcel(depot, (purpose, parcel), answered, contents);
+        let client = self.cx.parcels.client_of(purpose).and_then(|it| self.clients.get(&it));
+        if let Some(user) = client.and_then(|it| it.user.clone()) {
+            self.cx.out.at_once(Effect::Command(depot.1, Command::Consign(parcel, user)));
+        }
     }
 
     pub(super) fn collected(&mut self, client: ConnectionId, parcels: &[ParcelId]) -> Result<(), Error> {

@@ -67,6 +67,7 @@ impl Coordinator {
             reclaimable_bytes: user.is_none().then_some(0),
             recovering: self.recovering_names(user),
             revoked: self.cx.revoked_users().filter(|_| user.is_none()).map(String::from).collect(),
+            doubt_of_revocations: self.cx.doubt_of_revocations(),
             workspaces: workspaces
                 .map(|((_, workspace), status)| {
                     let plans = workspace.plans().installed().map(|plan| plan.route.plan).collect();

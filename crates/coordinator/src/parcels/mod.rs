@@ -55,6 +55,10 @@ impl Parcels {
         answers.map(|(_, entry)| entry.caller.connection)
     }
 
+    pub fn client_of(&self, purpose: Purpose) -> Option<ConnectionId> {
+        Some(self.entries.get(&purpose)?.caller.connection)
+    }
+
     /// The id of a parcel for feeds, once it is full.
     pub fn filled(&self, purpose: Purpose) -> Option<ParcelId> {
         self.entries.get(&purpose).filter(|entry| entry.is_filled)?.id

@@ -146,19 +146,22 @@ impl Context {
     }
 
     /// Checks that a user may be shown the cluster's state.
+    pub fn check_may_watch(&self, user: Option<&str>) -> Result<(), Error> {
+        let Some(name) = user else { return Ok(()) };
+        self.check_standing(user)?;
+        self.check_not_barred(&Subject::User(name.into()))?;
+        self.doubt_of_revocations().map_or(Ok(()), |why| Err(Error::Unavailable(why)))
+    }
+
+    /// Why it is not known who has been revoked, if it is not.
     ///
     /// Rule: a log from old disks may lack a revocation, so it shows a user nothing until it has been compared with the store.
-    pub fn check_may_watch(&self, user: Option<&str>) -> Result<(), Error> {
-        self.check_standing(user)?;
-        user.map_or(Ok(()), |user| self.check_not_barred(&Subject::User(user.into())))?;
-        if user.is_some()
-            && !self.fence.is_checked()
-            && self.ledger.workspaces.values().any(|state| state.is_doubted)
-        {
-            let why = "the masters have restarted, and have yet to read from the checkpoint store who may be let in";
-            return Err(Error::Unavailable(why.into()));
-        }
-        Ok(())
+    pub fn doubt_of_revocations(&self) -> Option<String> {
+        let why =
+            "the masters have restarted, and have yet to read from the checkpoint store who may be let in";
+        let is_unchecked =
+            !self.fence.is_checked() && self.ledger.workspaces.values().any(|state| state.is_doubted);
+        self.damage_to_allowances().or_else(|| is_unchecked.then(|| why.into()))
     }
 
     /// A workspace's own, unless that was meant for another user's workspace of the same name.

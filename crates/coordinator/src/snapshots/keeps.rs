@@ -52,12 +52,32 @@ pub fn release_checkpoint(
     id_or_name: &str,
 ) -> Result<(), Error> {
     let metadata = cx.metadata(id);
+    let checkpoint = find(metadata, id_or_name)?.serial;
     let edit = match metadata.keeps.named(id_or_name) {
         Some(_) => KeepEdit::Unname(id_or_name.into()),
-        None => KeepEdit::Release(find(metadata, id_or_name)?.serial),
+        None => KeepEdit::Release(checkpoint),
     };
     edit_keeps(cx, id, durability, edit);
+    // An owner who is past the limit can make no save that would retire it.
+    if cx.ledger.log_version() >= 12
+        && cx.check_store_bytes(id, 0).is_err()
+        && stays_only_as_new(cx, id, checkpoint)
+    {
+        edit_keeps(cx, id, durability, KeepEdit::Retire(checkpoint));
+    }
     Ok(())
+}
+
+/// Whether a checkpoint is kept for no other reason than that it is among the newest.
+fn stays_only_as_new(cx: &Context, id: WorkspaceId, checkpoint: Serial) -> bool {
+    let (state, Metadata { checkpoints, keeps, base, .. }) = (cx.state(id), cx.metadata(id));
+    let Some(saved) = state.metadata.checkpoint(Some(checkpoint)) else { return false };
+    let is_needed = [*base, checkpoints.last().map(|it| it.serial)].contains(&Some(checkpoint))
+        || keeps.is_named(checkpoint)
+        || keeps.loop_ends().contains(&checkpoint)
+        || cx.gate.unanswered_checkpoints(id).any(|it| it == saved.id())
+        || state.saving.is_repair_owed();
+    !is_needed
 }
 
 /// Says whether the workspace `fits`, and lets the ends of its oldest loops go if that makes it. Nobody asked for those to be kept,

@@ -78,6 +78,8 @@ pub enum Command {
     Forward(WorkspaceId, DepotRequest),
     /// Stops some attempts, and undoes their writes. Answered by [`Report::Aborted`](super::Report::Aborted).
     Abort(Box<Abort>),
+    /// The one user who may fill or collect a parcel. An operator's parcels have none.
+    Consign(ParcelId, String),
 }
 
 impl Command {

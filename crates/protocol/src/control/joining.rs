@@ -74,4 +74,7 @@ pub struct Welcome {
     pub leader: String,
     /// Every master's address, since they can be replaced.
     pub masters: Vec<String>,
+    /// Whether this leader says whose each parcel is, with [`Command::Consign`](super::Command::Consign).
+    #[serde(default)]
+    pub consigns: bool,
 }

@@ -85,6 +85,11 @@ impl Depot {
         }
     }
 
+    /// Whether a parcel is here.
+    pub fn has(&self, id: ParcelId) -> bool {
+        lock(&self.0).parcels.contains_key(&id)
+    }
+
     /// A launch's feeds, unless their parcel has been discarded.
     pub fn feeds(&self, fed: Fed) -> Option<Vec<Tensor>> {
         match fed {

@@ -310,6 +310,7 @@ impl Agent {
             | Command::GrantUpload(_)
             | Command::RevokeUpload(_)
             | Command::ShareStore(_)
+            | Command::Consign(..)
             | Command::Relax(_)
             | Command::Masters(_)
             | Command::Ready
@@ -472,7 +473,8 @@ mod tests {
             store,
             identity: None,
             leader,
-            masters
+            masters,
+            consigns: true,
         }));
         std::mem::take(&mut agent.outputs).into_iter().find_map(|output| match output {
             AgentOutput::Leader(Report::Progress(_, change_counts)) => Some(change_counts),
