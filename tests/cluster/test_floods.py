@@ -157,7 +157,7 @@ def test_pinned_versions_do_not_fill_a_tasks_disk(session):
     def write() -> bool:
         try:
             return bool(session.write(name, np.float32(2), rows=slice(0, 20 * 1024)))
-        except sw.StepFailed as error:
+        except sw.Unavailable as error:
             assert "this task's disk" in str(error)
             return False
 

@@ -139,17 +139,11 @@ def test_a_write_is_charged_for_the_copy_that_each_pinned_version_takes(tasks):
     for _ in range(100):
         pins.append(session._connection.call("Pin")[0])
         step.run({"count": 1})
-    with pytest.raises(REFUSALS, match="task_memory"):
-        step.run({"count": 1_000_000})
+    # Their copies of this write would take three times the task's memory, so they go to disk first.
+    step.run({"count": 1_000_000})
+    step.run({"count": 1})
     for pin in pins:
         session._connection.native.unpin(pin)
-
-    def fits() -> bool:
-        with suppress(*REFUSALS):
-            return bool(step.run({"count": 1_000_000}))
-        return False
-
-    eventually(fits)
     assert session.read(table, [999_999]).tolist() == [999_999]
     assert tasks.growth() < 2 * LIMIT
 

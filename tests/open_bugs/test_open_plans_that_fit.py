@@ -77,19 +77,6 @@ def test_a_decay_of_a_table_with_two_copies_runs_again():
             expect_fixed(not error, f"after {done} decays: {error!r}")
 
 
-@known_issue("decays_that_each_fit_fail_for_disk_when_submitted_together")
-def test_decays_that_each_fit_can_be_submitted_together():
-    g = sw.Graph()
-    table, least = g.variable("table", (114_688, 64), init=1, shards=2), g.variable("least", ())
-    noise = sw.random.normal((6_000_000,), seed=1) * g.input("x", ())
-    with sw.local(2, 2, 4, parameter_memory="24MiB", compute_memory="1GiB") as cluster:
-        session = cluster.session()
-        decays = [session.compile(updates=table.assign(table * (0.99 - 0.01 * it))) for it in range(8)]
-        slow = session.compile(updates=least.add(sw.sort(noise)[0]))
-        for future in [step.submit({"x": 1}) for step in [slow, *decays] * 3]:
-            expect_fixed(not future.exception(), repr(future.exception()))
-
-
 @known_issue("delayed_table_cannot_be_forked_or_grown")
 @pytest.mark.parametrize("call", ["fork", "grow"])
 def test_a_table_that_was_trained_with_a_delay_can_be_forked_and_grown(call):

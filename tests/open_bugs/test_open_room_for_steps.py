@@ -34,34 +34,6 @@ def shared():
         yield cluster
 
 
-@known_issue("save_fails_the_steps_of_a_dense_model")
-def test_a_dense_model_trains_through_its_saves():
-    g, x = sw.Graph(), np.full((8, 13_107), 1e-4, "float32")
-    weight = g.variable("weight", (13_107, 1024), init=sw.init.normal(std=0.01))
-    loss = sw.square(g.input("x", x.shape) @ weight - 1).mean()
-    with sw.local(1, 1, 2, parameter_memory="128MiB", compute_memory="1GiB") as cluster:
-        step = cluster.session().compile(loss, sw.optim.SGD(0.01).minimize(loss))
-        sw.fit(step, lambda _: {"x": x}, steps=10, save_every=None, final_save=False)
-        error = error_of(sw.fit, step, lambda _: {"x": x}, steps=60, save_every=10)
-    expect_fixed(not error, repr(error))
-
-
-@known_issue("save_of_many_small_shards_fails_training")
-def test_many_small_shards_train_through_their_saves():
-    g, rows = sw.Graph(), 168_000
-    ids = g.input("ids", (2000,), "int64")
-    tables = [g.variable(f"table-{index}", (rows, 64), shards=80) for index in range(5)]
-
-    def batch(index):
-        return {ids: np.random.default_rng(index).integers(0, rows, 2000)}
-
-    with sw.local(2, 1, 3, parameter_memory="128MiB", compute_memory="1GiB") as cluster:
-        step = cluster.session().compile(updates=[table.scatter_add(ids, 1.0) for table in tables])
-        sw.fit(step, batch, steps=5, save_every=None)
-        error = error_of(sw.fit, step, batch, steps=1000, save_every=200)
-    expect_fixed(not error, f"at batch {getattr(error, 'batch', None)}: {error!r}")
-
-
 @known_issue("mending_second_copies_stops_training")
 def test_new_second_copies_leave_room_for_the_step():
     g, rows = sw.Graph(copies=2), 432_537

@@ -103,6 +103,8 @@ pub enum Probe {
     WriteWasSpilled,
     /// So did the old rows that a save or a read had pinned.
     PinnedRowsSpilled,
+    /// So did the whole of such a version.
+    PinnedVersionEvicted,
     /// A large write was staged in more than one slice.
     WriteStagedInSlices,
     /// A shard stopped part of the way through undoing a write.

@@ -122,12 +122,15 @@ pub struct Failure {
 }
 
 /// Where a step was refused memory, and beside what.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shortage {
     /// The task, which its agent fills in. There is none if the agent itself ran short.
     pub task: Option<TaskId>,
     /// Whether other steps held memory there, or what was left of them did.
     pub is_crowded: bool,
+    /// Whether it would have had room but for the old versions that saves and reads keep. The task moves those to disk if it can.
+    #[serde(default)]
+    pub is_behind_pins: bool,
 }
 
 impl Failure {

@@ -9,6 +9,7 @@ mod bitmap;
 mod changes;
 #[cfg(test)]
 mod compaction_tests;
+mod eviction;
 mod growth;
 mod inputs;
 mod invariants;
@@ -39,6 +40,7 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 pub use self::bitmap::Bitmap;
 use self::changes::Changes;
+pub use self::eviction::PinnedBytes;
 pub use self::marks::Marks;
 use self::past::{Overwritten, SpareRoom, Wanted};
 pub use self::selection::{COMPACTION_CYCLE, COMPACTION_SLICES, Run, Selection};
@@ -206,16 +208,14 @@ impl Shard {
         let own = self.snapshot_room.iter().filter(|(other, _)| *other == version);
         let reserved = own.map(|(_, room)| room.bytes()).sum();
         if needed > reserved {
-            self.snapshot_room.push_back((version, Reservation::of(needed - reserved)?));
+            let room = Reservation::of(needed - reserved).inspect_err(|_| {
+                let growing =
+                    self.snapshots.iter_mut().skip(UNRESERVED_SNAPSHOTS).filter(|it| it.whole.is_none());
+                growing.for_each(|kept| kept.hinders_writes = true);
+            })?;
+            self.snapshot_room.push_back((version, room));
         }
         Ok(())
-    }
-
-    /// Moves some of the old rows that saves and reads have pinned to disk. False if it has too few for that.
-    pub fn spill_pinned_rows(&mut self) -> Result<bool> {
-        let fullest =
-            self.snapshots.iter_mut().filter(|kept| !kept.is_optional).max_by_key(|kept| kept.bytes());
-        Ok(Probe::PinnedRowsSpilled.hit_if(fullest.map_or(Ok(false), Snapshot::spill)?))
     }
 
     /// Frees what is kept only for a quick rollback, which will then load the shard instead.

@@ -13,6 +13,7 @@ use stepwise_protocol::{Ticket, Version};
 use stepwise_tensor::{DType, Result, Tensor, prefetch, prefetch_end};
 
 use super::bitmap::Bitmap;
+use super::eviction::Eviction;
 use super::growth::Growth;
 use super::past::{Overwritten, Wanted, copy_row};
 
@@ -49,6 +50,9 @@ pub(super) struct Snapshot {
     growth: Growth,
     /// Whether nothing pins it, and it is kept only so that a rollback can go back to it.
     pub(super) is_optional: bool,
+    /// Whether a write has lacked room for the copies that it would take.
+    pub(super) hinders_writes: bool,
+    pub(super) eviction: Option<Eviction>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +93,8 @@ impl Snapshot {
             forgotten_rows: 0,
             growth: Growth::default(),
             is_optional: false,
+            hinders_writes: false,
+            eviction: None,
         }
     }
 
@@ -118,6 +124,26 @@ impl Snapshot {
             + self.made_blocks * size_of::<Block>()
             + self.held_chunks * self.layout.chunk_memory()
             + self.kept_rows * size_of::<u16>()
+    }
+
+    /// The memory that it takes in all.
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.bytes() + self.whole.as_ref().filter(|it| !it.is_spilled()).map_or(0, |it| it.bytes().len())
+    }
+
+    /// About what it has spilled.
+    pub(super) fn disk_bytes(&self) -> usize {
+        let rows = self.kept_rows.saturating_sub(self.held_chunks << self.layout.chunk_bits);
+        rows * self.layout.width
+            + self.whole.as_ref().filter(|it| it.is_spilled()).map_or(0, |it| it.bytes().len())
+    }
+
+    /// Keeps nothing but this file, which has its whole version. Gives the size of the rows that it has let go of.
+    pub(super) fn replace_by(&mut self, file: Tensor) -> usize {
+        let released_bytes = self.bytes_ever_kept();
+        (self.whole, self.blocks, self.hinders_writes) = (Some(file), Vec::new(), false);
+        (self.made_blocks, self.held_chunks, self.kept_rows, self.forgotten_rows) = (0, 0, 0, 0);
+        released_bytes
     }
 
     /// The size of all the rows that it has ever kept. Its blocks' chunks share pages, so few of those are free before it has ended.

@@ -267,6 +267,9 @@ mod tests {
                 prop_assert_eq!(outcomes[0].is_ok(), outcomes[1].is_ok());
                 let passed = Watermark { committed: Ticket(ticket.saturating_sub(2)), pins: [Ticket(pin)].into(), ..Watermark::default() };
                 pair.iter_mut().for_each(|it| it.fold(&passed));
+                if pin % 2 == 0 {
+                    pair.iter_mut().try_for_each(|it| it.evict_slice(1 << 10))?;
+                }
                 for old in (0..=ticket).map(version) {
                     prop_assert_eq!(answers(&pair[0], old), answers(&pair[1], old));
                 }

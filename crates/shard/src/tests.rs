@@ -19,6 +19,10 @@ enum Move {
     Abort,
     Pin,
     Unpin,
+    /// Some more of a pinned version goes to disk.
+    Evict {
+        rows: usize,
+    },
     Save {
         published: bool,
     },
@@ -41,6 +45,7 @@ fn moves() -> impl Strategy<Value = Vec<Move>> {
         1 => Just(Move::Abort),
         1 => Just(Move::Pin),
         1 => Just(Move::Unpin),
+        3 => (1..ROWS).prop_map(|rows| Move::Evict { rows }),
         2 => any::<bool>().prop_map(|published| Move::Save { published }),
     ];
     prop::collection::vec(one, 0..90)
@@ -112,6 +117,7 @@ proptest! {
                 }
                 Move::Pin => mark.pins.push(mark.committed),
                 Move::Unpin => drop(mark.pins.pop()),
+                Move::Evict { rows } => shard.evict_slice(8 * rows).unwrap(),
                 Move::Stream { rows } => {
                     prop_assert!(shard.take_unsent(StreamId(2), cursor, 16).is_none());
                     let piece = shard.take_unsent(StreamId(1), cursor, 16 * rows).unwrap().unwrap();
@@ -217,6 +223,12 @@ fn pinned_rows_that_are_spilled_take_no_memory_and_read_the_same() {
     shard.copy_range(pinned, FIRST + ROWS / 2..FIRST + ROWS, rest.bytes_mut()).unwrap();
     assert_eq!(rest, vector(&saved[ROWS / 2..]));
     assert!(shard.past_bytes().0 < ROWS * 3 / 2);
+    while shard.eviction_rank().is_some() {
+        shard.evict_slice(100_000).unwrap();
+    }
+    assert_eq!((shard.past_bytes().0, shard.pinned_bytes().in_memory), (0, 0));
+    shard.copy_range(pinned, FIRST + ROWS / 2..FIRST + ROWS, rest.bytes_mut()).unwrap();
+    assert_eq!(rest, vector(&saved[ROWS / 2..]));
 }
 
 proptest! {

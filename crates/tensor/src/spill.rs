@@ -5,9 +5,11 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::ptr::NonNull;
 
 use memmap2::MmapMut;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use rustix::mm::{Advice, madvise};
 
 use crate::{Memory, Result, TensorError};
 
@@ -67,6 +69,13 @@ pub(crate) fn map_new_file(bytes: usize) -> Result<MappedFile> {
             folder.display()
         ))
     })
+}
+
+/// `mapping` must be all the bytes of a [`MappedFile`].
+#[allow(unsafe_code)]
+pub(crate) fn unmap_pages(mapping: NonNull<[u8]>) {
+    // SAFETY: the mapping is a shared one of a file, so its bytes stay as they are, and are read back when they are touched.
+    let _ = unsafe { madvise(mapping.as_ptr().cast(), mapping.len(), Advice::LinuxDontNeed) };
 }
 
 #[allow(unsafe_code)]

@@ -10,9 +10,13 @@ use stepwise_tensor::Tensor;
 use super::world::{Client, PARAMETER, World, adding, number, seconds};
 
 pub fn refuse(world: &mut World, launch: &Launch, is_crowded: bool) {
+    report_shortage(world, launch, Shortage { is_crowded, ..Shortage::default() });
+}
+
+fn report_shortage(world: &mut World, launch: &Launch, shortage: Shortage) {
     let task = Some(TaskId { machine: MachineId(PARAMETER as u32), index: 0 });
     let failure =
-        Failure { shortage: Some(Shortage { task, is_crowded }), ..Failure::new(NodeId(0), "no memory") };
+        Failure { shortage: Some(Shortage { task, ..shortage }), ..Failure::new(NodeId(0), "no memory") };
     world.report(PARAMETER, Report::Failed(launch.key, failure));
 }
 
@@ -110,6 +114,21 @@ fn a_step_that_fits_nowhere_is_refused_and_may_still_run_later() {
         world.launches = None;
         world.run(&mut client, "later").unwrap();
     }
+}
+
+#[test]
+fn a_step_is_not_blamed_for_pinned_versions_that_cannot_leave_its_way() {
+    let (mut world, mut client) = started();
+    world.take_launches();
+    let (call, mut tries) = (world.submit(&mut client, "behind a save"), 0);
+    for _ in 0..20 {
+        for launch in world.take_launches() {
+            report_shortage(&mut world, &launch, Shortage { is_behind_pins: true, ..Shortage::default() });
+            tries += 1;
+        }
+        world.pass(seconds(1));
+    }
+    assert!(tries > 2 && matches!(world.reply(&client, call), Some(Err(Error::Unavailable(_)))));
 }
 
 #[test]

@@ -203,15 +203,22 @@ impl Workspace {
     }
 
     /// Tries a step that was refused memory alone, and then on other tasks. It fails only if neither helps.
+    ///
+    /// Rule: a step is never blamed for the room that a save or a read has.
     fn answer_shortage(&mut self, cx: &mut Context, failed: FailedAttempt, shortage: Shortage) {
         log_in!(info, cx.state(self.id), why = failed.failure.message, "a step was refused memory");
-        if self.steps.may_fit_alone(&failed, shortage.is_crowded) {
+        if self.steps.may_fit_alone(&failed, shortage.is_crowded || shortage.is_behind_pins) {
             self.plans.run_singly(failed.plan, cx.now);
             return self.steps.retry_alone(cx, &failed, false);
         }
+        if shortage.is_behind_pins {
+            let why = "saves or reads hold the room that the step needs, and its task's disk cannot take their old versions";
+            return self
+                .steps
+                .fail_for_now(cx, failed, |error| Error::Unavailable(format!("{why}: {error}")));
+        }
         let (planned, _) = self.steps.work_of(&failed);
-        let was_alone = !shortage.is_crowded && self.snapshots.pins().next().is_none();
-        let has_fixed_sizes = planned.has_fixed_sizes();
+        let (was_alone, has_fixed_sizes) = (!shortage.is_crowded, planned.has_fixed_sizes());
         if was_alone
             && planned.cramped_bytes.is_none()
             && shortage.task.is_some_and(|task| self.plans.plan_with_less_of(planned.fingerprint, task))

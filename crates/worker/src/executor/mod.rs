@@ -126,6 +126,11 @@ impl Executor {
         self.memory.as_ref().is_none_or(|memory| memory.has_room_for(bytes))
     }
 
+    /// Whether the versions that saves and reads keep have lately been in a step's way.
+    pub fn is_cramped(&self) -> bool {
+        self.memory.as_ref().is_some_and(Memory::is_cramped)
+    }
+
     /// Forgets a plan.
     pub fn uninstall(&mut self, plan: PlanId) {
         self.tables.remove(&plan);
@@ -347,22 +352,28 @@ impl Executor {
         let Some(memory) = &mut self.memory else { return };
         memory.measure(shards, now);
         let Some(culprit) = memory.culprit() else { return };
+        if culprit.note_lack(0) {
+            memory.want_room_for(&culprit, now);
+            if memory.make_room_for(&culprit, shards) {
+                return;
+            }
+        }
         let is_culprits = |run: &Run| run.holder.as_ref().is_some_and(|holder| Arc::ptr_eq(holder, &culprit));
         let doomed = self.runs.iter().filter(|(_, run)| is_culprits(run)).map(|(run_id, _)| run_id);
         let doomed: Vec<_> = doomed.collect();
         // The last of them would otherwise seem to have been alone.
-        let shortage = (doomed.len() > 1).then_some(Shortage { task: None, is_crowded: true });
+        let is_crowded = doomed.len() > 1;
         for run_id in doomed {
             let mut event = self.end(run_id, Some(failure_of(NodeId(u32::MAX), culprit.refuse(0))));
-            if let Event::Failed(_, failure) = &mut event {
-                failure.shortage = shortage.or(failure.shortage);
+            if let Event::Failed(_, Failure { shortage: Some(shortage), .. }) = &mut event {
+                shortage.is_crowded |= is_crowded;
             }
             events.push(event);
         }
     }
 
-    /// Says whether other steps hold memory here, if a run that has just ended failed for want of it.
-    fn shortage_of(&self, run_id: RunId, run: &Run, failure: &Failure) -> Option<Shortage> {
+    /// Says what else holds memory here, if a run that has just ended failed for want of it.
+    fn shortage_of(&mut self, run_id: RunId, run: &Run, failure: &Failure) -> Option<Shortage> {
         let holder = run.holder.as_ref()?;
         if !holder.take_refusal(failure) {
             return failure.shortage;
@@ -371,7 +382,11 @@ impl Executor {
         let is_crowded = has_other_runs
             || self.background.runs_another(run.tenant.id, run_id)
             || holder.is_beside_others();
-        Some(Shortage { task: None, is_crowded })
+        let is_behind_pins = holder.was_behind_pins() || failure.shortage.is_some_and(|it| it.is_behind_pins);
+        if let Some(memory) = self.memory.as_mut().filter(|_| is_behind_pins) {
+            memory.want_room_for(holder, self.recorder.now());
+        }
+        Some(Shortage { task: None, is_crowded, is_behind_pins })
     }
 
     fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use stepwise_graph::Pure;
 use stepwise_graph::ops::{Execution, Outputs, Progress, needs_deadline, run_by_deadline};
 use stepwise_program::Action;
-use stepwise_protocol::step::{Failure, Transfer};
+use stepwise_protocol::step::{Failure, Shortage, Transfer};
 use stepwise_tensor::Tensor;
 use stepwise_tensor::fused_kernel::Scratch;
 
 use super::fusion::Observation;
 use super::loops::{Unfinished, Work};
-use super::memory::{Holder, failure_of};
+use super::memory::Holder;
 use super::perform::{ShardVersion, compute, contain_panic, effort, is_product};
 use super::recorder::Recorder;
 use super::registers::Registers;
@@ -85,12 +85,26 @@ impl Executor {
         let (oldest, events_before) = (self.runs.oldest(), events.len());
         for _ in 0..MOST_STEPS_TOGETHER {
             let Some(run_id) = self.runs.take_ready(|run| self.schedule.rank(&run.claim)) else { return };
-            if self.advance_run(run_id, &mut now, shards, (events, events_before)) == Stop::GaveWay
+            if self.is_cramped() && self.make_room_for(run_id, now, shards)
+                || self.advance_run(run_id, &mut now, shards, (events, events_before)) == Stop::GaveWay
                 || Some(run_id) == oldest
             {
                 return;
             }
         }
+    }
+
+    /// Spends a step's turn on moving pinned versions out of its way. False if it should run instead.
+    #[cold]
+    fn make_room_for(&mut self, run_id: RunId, began: i64, shards: &mut Shards) -> bool {
+        let run = self.runs.get_mut(run_id).expect("a ready id has a run");
+        let both = self.memory.as_mut().zip(run.holder.as_ref());
+        if !both.is_some_and(|(memory, holder)| memory.make_room_for(holder, shards)) {
+            return false;
+        }
+        self.schedule.charge(&mut run.claim, began, self.recorder.now());
+        self.runs.queue_if(run_id, |_| true);
+        true
     }
 
     fn advance_run(
@@ -256,8 +270,12 @@ impl Turn<'_> {
                 self.recorder.note_rows(trace, shard, action, inputs);
             }
             if let Some(shard) = self.shards.get_mut(&(workspace, shard)) {
-                large_rows::reserve_for_write(action, inputs, (shard, run.key.version()))
-                    .map_err(|error| failure_of(instruction.node, error))?;
+                large_rows::reserve_for_write(action, inputs, (shard, run.key.version())).map_err(
+                    |error| Failure {
+                        shortage: Some(Shortage { task: None, is_crowded: true, is_behind_pins: true }),
+                        ..Failure::new(instruction.node, error)
+                    },
+                )?;
                 if let Some(work) = large_rows::instead_of(action, inputs, (shard, version), self.longest) {
                     return Ok(Started::Deferred(work));
                 }

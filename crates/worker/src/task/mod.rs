@@ -206,7 +206,8 @@ impl Task {
             ToTask::Launch(launch) => {
                 if self.executor.launch(&launch, Vec::new()) {
                     self.unfolded.push((launch.key.workspace, launch.watermark));
-                    if self.unfolded.len() > MOST_UNFOLDED || self.unsaved_bytes().unwrap_or(0) == 0 {
+                    let can_wait = self.unsaved_bytes().unwrap_or(0) > 0 && !self.executor.is_cramped();
+                    if self.unfolded.len() > MOST_UNFOLDED || !can_wait {
                         self.catch_up();
                     }
                 }

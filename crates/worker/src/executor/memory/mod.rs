@@ -4,6 +4,9 @@
 //! wants any. Once it is full, the user who holds the most is refused any more, and loses the steps that are running.
 //! Everybody else carries on meanwhile, so the limit may be passed for as long as that takes.
 
+mod disk;
+mod pins;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,9 +18,11 @@ use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::{Failure, Launch, Shortage};
 use stepwise_protocol::{PlanId, WorkspaceId};
 use stepwise_shard::Shard;
-use stepwise_tensor::account::{Account, Charging, DiskSpace, charging};
+use stepwise_tensor::account::{Account, Charging, charging};
 use stepwise_tensor::{Result, Tensor, TensorError, ensure, is_in_pool, leave_pool_room};
 
+use self::disk::Disk;
+use self::pins::Want;
 use super::Shards;
 
 /// The nanoseconds between two measurements of the shards.
@@ -31,13 +36,6 @@ const MEASURE_EVERY_A_SHARD: i64 = 1000;
 const SLACK: usize = 16;
 /// Pinned rows are spilled to disk once old versions take this many times the room that is still free.
 const PINNED_PER_FREE: usize = 2;
-/// Each user may spill this many times the limit to disk. A write needs its rows and the old value, and a save may hold an older one.
-const SPILL_FACTOR: usize = 4;
-/// No spill takes the last of a disk: it leaves a sixteenth of it, up to this much, for whatever else is written there.
-const DISK_HEADROOM_BYTES: usize = 1 << 30;
-/// A user's spills on a task may take this many times what they leave free. So however many users and tasks share a disk, none
-/// fills it, and each that comes finds room.
-const SPILLED_PER_FREE: usize = 4;
 
 /// The failure of an operation. If it had no room, other steps are taken to be to blame until the step's end has looked.
 pub(super) fn failure_of(node: NodeId, error: TensorError) -> Failure {
@@ -47,7 +45,7 @@ pub(super) fn failure_of(node: NodeId, error: TensorError) -> Failure {
         TensorError::TooLarge(_) => Some(false),
         _ => None,
     };
-    let shortage = is_crowded.map(|is_crowded| Shortage { task: None, is_crowded });
+    let shortage = is_crowded.map(|is_crowded| Shortage { is_crowded, ..Shortage::default() });
     Failure { shortage, ..Failure::new(node, error) }
 }
 
@@ -63,12 +61,18 @@ pub(super) struct Memory {
     /// The last measurement stands between these times.
     measured: Range<i64>,
     measured_shards: usize,
+    /// By user.
+    wants: BTreeMap<u32, Want>,
+    /// Whether a write has lacked room for the copies that pinned versions would take of it.
+    pins_hinder_writes: bool,
 }
 
 struct Budget {
     limit: usize,
     /// What shards and programs take, with the old versions that count.
     taken: AtomicUsize,
+    /// How much of that is for saves and reads, and could go to disk.
+    pinned: AtomicUsize,
     /// What all steps hold.
     used: AtomicUsize,
     /// Whether a fold has made copies that the last measurement lacks.
@@ -88,6 +92,17 @@ pub(super) struct Holder {
     /// The priority of the user's latest step. Each level counts as holding a quarter as much.
     level: AtomicUsize,
     was_refused: AtomicBool,
+    /// What the user's steps would have held, had their last refusal been granted.
+    refused_bytes: AtomicUsize,
+}
+
+/// What one user's shards were found to take.
+#[derive(Clone, Copy, Default)]
+struct Held {
+    values: usize,
+    /// What is kept beside those, outside any tensor.
+    past: usize,
+    pinned_on_disk: usize,
 }
 
 /// A write is never refused memory, since it cannot stop half way.
@@ -99,20 +114,13 @@ struct Writes {
 /// The room for the copies that one user's pinned versions take of a committed write. A fold that is refused it waits, and no step fails.
 struct Folds(Arc<Holder>);
 
-/// What one user's writes have spilled.
-struct Disk {
-    bytes: AtomicUsize,
-    limit: usize,
-    /// What they must leave free for others of at least their priority, whose saves may have to spill all of their shards here.
-    reserved: AtomicUsize,
-}
-
 impl Memory {
     pub fn new(limit: usize) -> Self {
-        let (taken, used, is_stale, holders) = Default::default();
-        let budget = Budget { limit, taken, used, is_stale, holders };
-        let (owners, programs, buffers) = Default::default();
-        Self { budget: Arc::new(budget), owners, programs, buffers, measured: 0..0, measured_shards: 0 }
+        let (taken, pinned, used, is_stale, holders) = Default::default();
+        let budget = Arc::new(Budget { limit, taken, pinned, used, is_stale, holders });
+        let (owners, programs, buffers, measured, measured_shards, wants, pins_hinder_writes) =
+            Default::default();
+        Self { budget, owners, programs, buffers, measured, measured_shards, wants, pins_hinder_writes }
     }
 
     pub fn holder_for(&mut self, launch: &Launch) -> Arc<Holder> {
@@ -172,7 +180,8 @@ impl Memory {
                 break;
             }
         }
-        let counts = old > self.budget.limit / SLACK || !self.budget.has_room_for(0);
+        self.wants.retain(|_, want| now < want.until);
+        let counts = old > self.budget.limit / SLACK || !self.budget.has_room_for(0) || self.is_cramped();
         let period = match shards.len() {
             count if counts => MEASURE_EVERY_A_SHARD * count as i64,
             0 => MEASURE_WITHOUT_SHARDS_EVERY,
@@ -181,46 +190,40 @@ impl Memory {
         (self.measured, self.measured_shards) = (now..now + period, shards.len());
     }
 
-    /// Spills some pinned rows. False if every shard has too few, or the disk has no room.
-    ///
-    /// Rule: training goes on while the store is away, however many rows it changes under a save that waits.
-    fn spill_some(&self, shards: &mut Shards) -> bool {
-        shards.iter_mut().any(|((workspace, _), shard)| {
-            let _charging = self.owners.get(workspace).map(|holder| holder.charging_writes(&[]));
-            shard.spill_pinned_rows().unwrap_or(false)
-        })
-    }
-
     /// Notes what shards, programs and old versions take, and gives the last of those.
-    fn count(&self, shards: &mut Shards) -> usize {
-        // For each user, the shards' values and what is kept beside them.
-        let (mut held, mut optional) = (BTreeMap::<Option<u32>, (usize, usize)>::new(), 0);
-        let mut pooled = 0;
+    fn count(&mut self, shards: &mut Shards) -> usize {
+        let mut held = BTreeMap::<Option<u32>, Held>::new();
+        let (mut optional, mut pooled, mut pinned) = (0, 0, 0);
+        self.pins_hinder_writes = false;
         for ((workspace, _), shard) in shards.iter() {
-            let (values, past) = held.entry(self.owners.get(workspace).map(|holder| holder.id)).or_default();
-            let (needed, spare) = shard.past_bytes();
-            *values += shard.value().bytes().len();
+            let own = held.entry(self.owners.get(workspace).map(|holder| holder.id)).or_default();
+            let ((needed, spare), pins) = (shard.past_bytes(), shard.pinned_bytes());
+            own.values += shard.value().bytes().len();
             pooled += if is_in_pool(shard.value().bytes()) { shard.value().bytes().len() } else { 0 };
-            *past += needed;
+            own.past += needed;
+            own.pinned_on_disk += pins.on_disk;
+            pinned += pins.in_memory;
+            self.pins_hinder_writes |= pins.hinder_writes;
             optional += spare;
         }
-        let (values, mut old): (usize, _) = (held.values().map(|(values, _)| values).sum(), 0);
+        let (values, mut old): (usize, _) = (held.values().map(|own| own.values).sum(), 0);
         let holders: BTreeMap<_, _> = self.owners.values().map(|holder| (holder.id, holder)).collect();
         let mut values_by_level = [0; Priority::ALL.len()];
         for (&id, holder) in &holders {
-            values_by_level[holder.level.load(Relaxed)] +=
-                held.get(&Some(id)).map_or(0, |(values, _)| *values);
+            values_by_level[holder.level.load(Relaxed)] += held.get(&Some(id)).map_or(0, |own| own.values);
         }
         for (id, holder) in holders {
-            let (values, past) = held.get(&Some(id)).copied().unwrap_or_default();
+            let Held { values, past, pinned_on_disk } = held.get(&Some(id)).copied().unwrap_or_default();
             let retained = holder.writes.bytes.load(Relaxed).saturating_sub(values) + past;
             holder.retained.store(retained + self.buffers.get(&id).unwrap_or(&0), Relaxed);
             let at_or_above: usize = values_by_level[holder.level.load(Relaxed)..].iter().sum();
             holder.writes.disk.reserved.store(at_or_above - values, Relaxed);
+            holder.writes.disk.pinned.store(pinned_on_disk, Relaxed);
             old += retained;
         }
         let taken = values + old + self.programs.values().sum::<usize>();
         self.budget.taken.store(taken, Relaxed);
+        self.budget.pinned.store(pinned.min(old), Relaxed);
         leave_pool_room(self.budget.limit.saturating_sub(taken + optional - pooled));
         if optional > 0 && !self.budget.has_room_for(optional) {
             shards.values_mut().for_each(Shard::forget_restore_point);
@@ -240,15 +243,11 @@ impl Budget {
         let mut holders = self.holders.lock().unwrap_or_else(PoisonError::into_inner);
         holders.retain(|holder| holder.strong_count() > 0);
         holders.iter().filter_map(Weak::upgrade).find(|holder| holder.id == id).unwrap_or_else(|| {
-            let (steps, retained, level, was_refused) = Default::default();
-            let disk = Arc::new(Disk {
-                bytes: 0.into(),
-                limit: self.limit.saturating_mul(SPILL_FACTOR),
-                reserved: 0.into(),
-            });
-            let writes = Arc::new(Writes { bytes: 0.into(), disk });
+            let (steps, retained, level, was_refused, refused_bytes) = Default::default();
+            let writes = Arc::new(Writes { bytes: 0.into(), disk: Arc::new(Disk::new(self.limit)) });
+            let budget = self.clone();
             let holder =
-                Arc::new(Holder { id, budget: self.clone(), steps, writes, retained, level, was_refused });
+                Arc::new(Holder { id, budget, steps, writes, retained, level, was_refused, refused_bytes });
             holders.push(Arc::downgrade(&holder));
             holder
         })
@@ -296,6 +295,24 @@ impl Holder {
         self.was_refused.swap(false, Relaxed) || failure.shortage.is_some_and(|it| it.is_crowded)
     }
 
+    /// Whether its last refusal was only for what saves and reads have pinned.
+    pub fn was_behind_pins(&self) -> bool {
+        self.writes.disk.was_behind_pins.load(Relaxed)
+    }
+
+    /// Notes that its steps lack room for `bytes` more, and says whether they would have it but for pinned versions.
+    pub fn note_lack(&self, bytes: usize) -> bool {
+        let Budget { limit, taken, pinned, used, .. } = &*self.budget;
+        let (needed, pinned) = (self.steps.load(Relaxed).saturating_add(bytes), pinned.load(Relaxed));
+        let room =
+            limit.saturating_add(limit / SLACK).saturating_sub(taken.load(Relaxed).saturating_sub(pinned));
+        let fits_beside_others = used.load(Relaxed).saturating_add(bytes) <= room;
+        let is_behind_pins = pinned > 0 && needed <= room && (fits_beside_others || room < needed + pinned);
+        self.refused_bytes.store(if is_behind_pins { needed } else { 0 }, Relaxed);
+        self.writes.disk.was_behind_pins.store(is_behind_pins, Relaxed);
+        is_behind_pins
+    }
+
     /// Whether other users' steps hold enough to matter.
     pub fn is_beside_others(&self) -> bool {
         self.budget.used.load(Relaxed).saturating_sub(self.steps.load(Relaxed)) > self.budget.limit / SLACK
@@ -304,6 +321,7 @@ impl Holder {
     /// Notes that it cannot have `bytes` more, and says why.
     pub fn refuse(&self, bytes: usize) -> TensorError {
         self.was_refused.store(true, Relaxed);
+        self.note_lack(bytes);
         let [steps, retained, taken] =
             [&self.steps, &self.retained, &self.budget.taken].map(|it| it.load(Relaxed));
         let room = self.budget.limit.saturating_sub(taken);
@@ -384,39 +402,6 @@ impl Account for Writes {
     }
 }
 
-impl Account for Disk {
-    fn admit_to_disk(&self, bytes: usize, space: DiskSpace) -> Result<()> {
-        let wanted = self.bytes.load(Relaxed).saturating_add(bytes);
-        let headroom = DISK_HEADROOM_BYTES.min(space.total_bytes / 16);
-        let to_leave = headroom + self.reserved.load(Relaxed).max(wanted / SPILLED_PER_FREE);
-        ensure!(
-            bytes.saturating_add(to_leave) <= space.free_bytes,
-            "your writes and your unsaved or pinned old versions need {bytes} more bytes of this task's disk. It has {} free, and \
-             {to_leave} must stay free for others",
-            space.free_bytes
-        );
-        Ok(())
-    }
-
-    fn admit(&self, bytes: usize) -> Result<()> {
-        let wanted = self.bytes.load(Relaxed).saturating_add(bytes);
-        ensure!(
-            wanted <= self.limit,
-            "your writes and your unsaved or pinned old versions would take {wanted} bytes of this task's disk, which is over \
-             {SPILL_FACTOR} times the limit 'task_memory'"
-        );
-        Ok(())
-    }
-
-    fn charge(&self, bytes: usize) {
-        self.bytes.fetch_add(bytes, Relaxed);
-    }
-
-    fn refund(&self, bytes: usize) {
-        self.bytes.fetch_sub(bytes, Relaxed);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use stepwise_tensor::DType;
@@ -455,24 +440,6 @@ mod tests {
         assert!(!holder.was_refused.load(Relaxed));
         memory.measure(&mut Shards::default(), 1);
         assert!(Reservation::of(10 << 20).is_ok());
-    }
-
-    #[test]
-    fn users_who_spill_all_that_they_may_leave_room_on_the_disk_for_the_next() {
-        let (memory, total_bytes) = (Memory::new(1 << 30), 1600);
-        let mut free_bytes = total_bytes;
-        let mut fill = |holder: Arc<Holder>| {
-            let disk = &holder.writes.disk;
-            while disk.admit_to_disk(1, DiskSpace { free_bytes, total_bytes }).is_ok() {
-                disk.charge(1);
-                free_bytes -= 1;
-            }
-            disk.bytes.load(Relaxed)
-        };
-        let beside_a_job = memory.budget.holder(0);
-        beside_a_job.writes.disk.reserved.store(1400, Relaxed);
-        assert_eq!(fill(beside_a_job), 100);
-        assert_eq!([1, 2, 3].map(|id| fill(memory.budget.holder(id))), [1120, 224, 45]);
     }
 
     #[test]

@@ -1,0 +1,100 @@
+//! Holds what each user spills to a share of the task's disk.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use stepwise_tensor::account::{Account, DiskSpace};
+use stepwise_tensor::{Result, TensorError};
+
+/// Each user may spill this many times the limit to disk. A write needs its rows and the old value, and a save may hold an older one.
+const SPILL_FACTOR: usize = 4;
+/// No spill takes the last of a disk: it leaves a sixteenth of it, up to this much, for whatever else is written there.
+const DISK_HEADROOM_BYTES: usize = 1 << 30;
+/// A user's spills on a task may take this many times what they leave free. So however many users and tasks share a disk, none
+/// fills it, and each that comes finds room.
+const SPILLED_PER_FREE: usize = 4;
+
+/// What one user's writes have spilled.
+#[derive(Default)]
+pub(super) struct Disk {
+    bytes: AtomicUsize,
+    limit: usize,
+    /// What they must leave free for others of at least their priority, whose saves may have to spill all of their shards here.
+    pub reserved: AtomicUsize,
+    /// How much of it is for saves and reads.
+    pub pinned: AtomicUsize,
+    /// Whether the user's last refusal, here or of memory, was only for what saves and reads have pinned.
+    pub was_behind_pins: AtomicBool,
+}
+
+impl Disk {
+    pub fn new(memory_limit: usize) -> Self {
+        Self { limit: memory_limit.saturating_mul(SPILL_FACTOR), ..Self::default() }
+    }
+
+    /// Refuses a file for which so many bytes are `lacking`. If the user's other files take as much, it may fit once they have gone.
+    fn check(&self, lacking: usize, why: impl FnOnce() -> String) -> Result<()> {
+        if lacking == 0 {
+            return Ok(());
+        }
+        self.was_behind_pins.store(lacking <= self.pinned.load(Relaxed), Relaxed);
+        Err(match lacking <= self.bytes.load(Relaxed) {
+            true => TensorError::NoRoom(why()),
+            false => TensorError::Invalid(why()),
+        })
+    }
+}
+
+impl Account for Disk {
+    fn admit_to_disk(&self, bytes: usize, space: DiskSpace) -> Result<()> {
+        let wanted = self.bytes.load(Relaxed).saturating_add(bytes);
+        let headroom = DISK_HEADROOM_BYTES.min(space.total_bytes / 16);
+        let to_leave = headroom + self.reserved.load(Relaxed).max(wanted / SPILLED_PER_FREE);
+        self.check(bytes.saturating_add(to_leave).saturating_sub(space.free_bytes), || {
+            format!(
+                "your writes and your unsaved or pinned old versions need {bytes} more bytes of this task's disk. It has {} free, and \
+                 {to_leave} must stay free for others",
+                space.free_bytes
+            )
+        })
+    }
+
+    fn admit(&self, bytes: usize) -> Result<()> {
+        let wanted = self.bytes.load(Relaxed).saturating_add(bytes);
+        self.check(wanted.saturating_sub(self.limit), || {
+            format!(
+                "your writes and your unsaved or pinned old versions would take {wanted} bytes of this task's disk, which is over \
+                 {SPILL_FACTOR} times the limit 'task_memory'"
+            )
+        })
+    }
+
+    fn charge(&self, bytes: usize) {
+        self.bytes.fetch_add(bytes, Relaxed);
+    }
+
+    fn refund(&self, bytes: usize) {
+        self.bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn users_who_spill_all_that_they_may_leave_room_on_the_disk_for_the_next() {
+        let total_bytes = 1600;
+        let mut free_bytes = total_bytes;
+        let mut fill = |reserved: usize| {
+            let disk = Disk { reserved: reserved.into(), ..Disk::new(1 << 30) };
+            while disk.admit_to_disk(1, DiskSpace { free_bytes, total_bytes }).is_ok() {
+                disk.charge(1);
+                free_bytes -= 1;
+            }
+            disk.bytes.load(Relaxed)
+        };
+        assert_eq!(fill(1400), 100);
+        assert_eq!([0, 0, 0].map(fill), [1120, 224, 45]);
+    }
+}

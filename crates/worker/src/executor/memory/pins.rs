@@ -1,0 +1,71 @@
+//! Has the old versions that saves and reads have pinned give way to steps.
+//!
+//! Rule: a step never fails for memory that a save or a read holds. Its refusal says that those were in the way, so the leader tries
+//! it again, and the task remembers how much room its user wants. That user's turns then go to moving pinned versions to disk, until
+//! there is so much. Other users' steps go on between the slices.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::{Holder, Memory, SLACK, Shards};
+
+/// The nanoseconds for which a task keeps the room that a user's step has lacked.
+const WANTED_FOR: i64 = 600_000_000_000;
+/// How much of a pinned version goes to disk in one turn.
+const SLICE_BYTES: usize = 4 << 20;
+
+/// The room that one user's steps want beside pinned versions.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Want {
+    bytes: usize,
+    pub until: i64,
+}
+
+impl Memory {
+    /// Whether pinned versions have lately been in any step's way.
+    #[inline]
+    pub fn is_cramped(&self) -> bool {
+        !self.wants.is_empty()
+    }
+
+    /// Notes that they are in this user's. A refusal shows only part of what a step needs, so it is given twice that.
+    pub fn want_room_for(&mut self, holder: &Holder, now: i64) {
+        let want = self.wants.entry(holder.id).or_default();
+        let bytes = holder.refused_bytes.load(Relaxed).saturating_mul(2).max(self.budget.limit / SLACK);
+        *want = Want { bytes: bytes.max(want.bytes), until: now + WANTED_FOR };
+        self.measured = 0..0;
+    }
+
+    /// Moves a slice of the pinned versions to disk, if they are in this user's way. False if they are not, or the disk has no room.
+    #[cold]
+    pub fn make_room_for(&mut self, holder: &Holder, shards: &mut Shards) -> bool {
+        let Some(want) = self.wants.get(&holder.id) else { return false };
+        let lacks_room = !self.budget.has_room_for(want.bytes.saturating_sub(holder.steps.load(Relaxed)));
+        let is_wanted = self.pins_hinder_writes || lacks_room && self.budget.pinned.load(Relaxed) > 0;
+        let has_moved = is_wanted && (lacks_room && self.spill_some(shards) || self.evict_some(shards));
+        if has_moved {
+            self.count(shards);
+        }
+        has_moved
+    }
+
+    /// Spills some pinned rows. False if every shard has too few, or the disk has no room.
+    ///
+    /// Rule: training goes on while the store is away, however many rows it changes under a save that waits.
+    pub(super) fn spill_some(&self, shards: &mut Shards) -> bool {
+        shards.iter_mut().any(|((workspace, _), shard)| {
+            let _charging = self.owners.get(workspace).map(|holder| holder.charging_writes(&[]));
+            shard.spill_pinned_rows().unwrap_or(false)
+        })
+    }
+
+    /// One user's disk may be full while another's has room.
+    fn evict_some(&self, shards: &mut Shards) -> bool {
+        let ranked = shards.iter_mut().filter_map(|(key, it)| Some((it.eviction_rank()?, key.0, it)));
+        let mut ranked: Vec<_> = ranked.collect();
+        ranked.sort_by_key(|&(rank, ..)| rank);
+        ranked.into_iter().rev().any(|(_, workspace, shard)| {
+            let _charging = self.owners.get(&workspace).map(|holder| holder.charging_writes(&[]));
+            shard.evict_slice(SLICE_BYTES).is_ok()
+        })
+    }
+}
