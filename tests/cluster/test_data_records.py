@@ -413,3 +413,28 @@ def test_no_column_changes_its_meaning_overnight(tmp_path, change, is_warm):
         read_day(monday, 0)
         with pytest.raises(sw.InvalidRequest, match=r"column '(x|shop)' holds .* in the files before"):
             read_day(tuesday, 1, sw.init.warm("monday")) if is_warm else read_day(monday, 1)
+
+
+@pytest.mark.parametrize("name", ["train", "held out"])
+@pytest.mark.parametrize("is_warm", [False, True])
+def test_nor_in_an_evaluation(tmp_path, name, is_warm):
+    def model(name, users, init=None, **stated):
+        write(path := tmp_path / f"{uuid.uuid4()}.parquet", {"user": users, "label": [0, 1]})
+        columns = {"user": sw.data.hashed(99, **stated), "label": "float32"}
+        batch = (data := sw.data.parquet(g := sw.Graph(init=init), name, path, columns, 2)).batch()
+        return data, {
+            "logits": g.variable("bias", 99, init=init or 0)[batch["user"]],
+            "labels": batch["label"],
+        }
+
+    def score(*arguments, **stated):
+        data, fetch = model(name, *arguments, sw.init.warm("monday") if is_warm else None, **stated)
+        return sw.evaluate((tuesday if is_warm else monday).compile(fetch), data, [sw.metrics.AUC()])["auc"]
+
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        data, fetch = model("train", [1, 2])
+        loss = sw.nn.sigmoid_cross_entropy(fetch["logits"], fetch["labels"]).mean()
+        sw.fit(monday.compile(updates=sw.optim.SGD(1).minimize(loss)), data)
+        with pytest.raises(sw.InvalidRequest, match=r"column 'user' holds .* in the files before"):
+            score(["1", "2"])
+        assert score([1, 2]) == score(["1", "2"], ids="integer") == 1

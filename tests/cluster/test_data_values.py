@@ -4,6 +4,7 @@ import json
 import sys
 from datetime import UTC, datetime
 from decimal import Decimal
+from pathlib import Path
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -131,6 +132,17 @@ def test_an_index_of_which_pandas_kept_only_the_range_is_not_read_as_nulls(tmp_p
     write(days(tmp_path, [9]) / "indexed.parquet", table)
     with refused(r"indexed\.parquet, column 'x'.*index=True"):
         read(tmp_path, sw.data.hashed(99, reserve=1))
+
+
+def test_differences_of_over_32_bits_are_read():
+    """DuckDB 2.0.1 wrote these numbers with `PARQUET_VERSION V2`. Every seventh `x` is null."""
+    path, hashes = (
+        Path(__file__).with_name("duckdb_differences.parquet"),
+        [it * 2654435761 % 2**32 for it in range(300)],
+    )
+    assert read(path, name="y", window=100) == hashes
+    signed = [7 if row % 7 == 3 else it - 2**31 for row, it in enumerate(hashes)]
+    assert read(path, sw.data.column("int64", default=7), window=100) == signed
 
 
 def test_a_window_may_begin_among_differences_that_wrap_around(tmp_path):

@@ -14,7 +14,8 @@ use stepwise_tensor::TensorError;
 use stepwise_tensor::account::Reservation;
 
 use crate::column::ROWS_AT_ONCE;
-use crate::thrift::{Input, corrupt};
+use crate::differences::Differences;
+use crate::thrift::{Input, corrupt, little_endian};
 
 /// What a decoded value's two levels take.
 const LEVEL_BYTES: usize = 2 * size_of::<i16>();
@@ -100,6 +101,13 @@ impl Decoded {
         // A vector that grows is held twice while it is copied.
         let batch_bytes = 2 * self.levels.most * (LEVEL_BYTES + self.value_bytes());
         self.memory.grow_to(self.dictionary_bytes + batch_bytes + self.copies.most).map_err(too_large)
+    }
+
+    /// The page's values, if they are 32-bit integers that are packed as their differences.
+    pub fn differences_in<'a>(&self, page: &'a Page) -> Result<Option<&'a [u8]>> {
+        let is_such = page.is_data_page()
+            && (self.physical_type, page.encoding()) == (Type::INT32, Encoding::DELTA_BINARY_PACKED);
+        Ok(if is_such { Some(self.split(page)?.1).filter(|values| !values.is_empty()) } else { None })
     }
 
     fn value_bytes(&self) -> usize {
@@ -199,72 +207,27 @@ fn take_levels<'a>(input: &mut Input<'a>, encoding: Encoding, bits: u32, count: 
     input.bytes(length)
 }
 
-/// The number in the first eight bytes, or in as many as there are.
-fn little_endian(bytes: &[u8]) -> u64 {
-    bytes.iter().take(8).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
-}
-
 /// What the decoder takes to rebuild the strings of a page that has `count` levels. It may do that for all of them at once.
 fn string_bytes(encoding: Encoding, values: &[u8], count: usize) -> Result<usize> {
     let mut input = Input(values);
     match encoding {
         _ if values.is_empty() => Ok(0),
-        Encoding::DELTA_LENGTH_BYTE_ARRAY => Ok(Lengths::begin(&mut input, count)?.count * size_of::<i32>()),
+        Encoding::DELTA_LENGTH_BYTE_ARRAY => {
+            Ok(Differences::begin(&mut input, count)?.count * size_of::<i32>())
+        }
         Encoding::DELTA_BYTE_ARRAY => {
-            let prefixes = Lengths::begin(&mut input, count)?;
-            let prefix_bytes = prefixes.sum(&mut input)?;
+            let prefixes = Differences::begin(&mut input, count)?;
+            let mut prefix_bytes = 0;
+            prefixes.for_each(&mut input, |length| prefix_bytes += length.max(0) as usize)?;
+            // No task has this much, and sums of it cannot overflow.
+            let prefix_bytes = prefix_bytes.min(1 << 48);
             // The decoder would take the last suffix again for each prefix that has none.
-            if Lengths::begin(&mut input, count)?.count != prefixes.count {
+            if Differences::begin(&mut input, count)?.count != prefixes.count {
                 return Err(corrupt());
             }
             Ok(prefixes.count * PREFIXED_STRING_BYTES + prefix_bytes + values.len())
         }
         _ => Ok(0),
-    }
-}
-
-/// The header of some lengths, which are packed as their differences.
-struct Lengths {
-    /// How many of them a block has, and how many parts.
-    block: u64,
-    parts: u64,
-    count: usize,
-    first: i32,
-}
-
-impl Lengths {
-    fn begin(input: &mut Input, most: usize) -> Result<Self> {
-        let (block, parts, count, first) =
-            (input.unsigned()?, input.unsigned()?, input.unsigned()?, input.integer()?);
-        let is_sound = (1..=u32::MAX.into()).contains(&block)
-            && parts > 0
-            && block.is_multiple_of(parts.saturating_mul(32));
-        (is_sound && count <= most as u64)
-            .then_some(Self { block, parts, count: count as usize, first })
-            .ok_or_else(corrupt)
-    }
-
-    /// Reads the blocks that follow the header, and adds the lengths up.
-    fn sum(&self, input: &mut Input) -> Result<usize> {
-        let (part, mut length, mut left) =
-            ((self.block / self.parts) as usize, self.first, self.count.saturating_sub(1));
-        let mut sum = length.max(0) as usize;
-        while left > 0 {
-            let least: i32 = input.integer()?;
-            for &width in input.bytes(self.parts)?.iter().take(left.div_ceil(part)) {
-                let width = Some(usize::from(width)).filter(|&width| width <= 32).ok_or_else(corrupt)?;
-                stepwise_tensor::cancel::check();
-                let bits = input.bytes((part * width / 8) as u64)?;
-                for position in (0..part.min(left)).map(|index| index * width) {
-                    let word = little_endian(&bits[position / 8..]) >> (position % 8);
-                    length = length.wrapping_add(least).wrapping_add((word & ((1 << width) - 1)) as i32);
-                    sum += length.max(0) as usize;
-                }
-                left -= part.min(left);
-            }
-        }
-        // No task has this much, and sums of it cannot overflow.
-        Ok(sum.min(1 << 48))
     }
 }
 

@@ -7,6 +7,7 @@
 mod codec;
 mod column;
 mod decoded;
+mod differences;
 mod durations;
 mod error;
 mod file;

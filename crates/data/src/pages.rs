@@ -16,6 +16,7 @@ use stepwise_tensor::account::Reservation;
 
 use crate::codec::Codec;
 use crate::decoded::{Decoded, too_large};
+use crate::differences::Differences;
 use crate::footer::Chunk;
 use crate::object::Object;
 use crate::thrift::{Input, Wire, corrupt};
@@ -241,7 +242,12 @@ impl Pages {
             Some(codec) => decompress(codec, &header, &packed)?,
             None => packed,
         };
-        let page = header.page(bytes)?;
+        let mut page = header.page(bytes)?;
+        if let Some(plain) = self.decoded.differences_in(&page)?.map(|values| unpack(&page, values))
+            && let Page::DataPage { buf, encoding, .. } | Page::DataPageV2 { buf, encoding, .. } = &mut page
+        {
+            (*buf, *encoding) = (plain?, Encoding::PLAIN);
+        }
         self.decoded.reserve_for(&page)?;
         Ok(Some(page))
     }
@@ -265,6 +271,18 @@ fn decompress(codec: Codec, header: &Header, packed: &[u8]) -> io::Result<Bytes>
     if !values.is_empty() {
         codec.decompress(packed, values)?;
     }
+    Ok(Bytes::from_owner(Charged { bytes, _memory }))
+}
+
+/// The page's levels, and then its values written out.
+fn unpack(page: &Page, values: &[u8]) -> io::Result<Bytes> {
+    let (levels, mut input) = (&page.buffer()[..page.buffer().len() - values.len()], Input(values));
+    let differences = Differences::begin(&mut input, page.num_values() as usize)?;
+    let length = levels.len() + differences.count * size_of::<i32>();
+    let _memory = Reservation::of(length).map_err(too_large)?;
+    let mut bytes = Vec::with_capacity(length);
+    bytes.extend(levels);
+    differences.for_each(&mut input, |value| bytes.extend(value.to_le_bytes()))?;
     Ok(Bytes::from_owner(Charged { bytes, _memory }))
 }
 

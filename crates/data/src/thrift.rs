@@ -36,6 +36,11 @@ impl Wire {
     }
 }
 
+/// The number in the first eight bytes, or in as many as there are.
+pub(crate) fn little_endian(bytes: &[u8]) -> u64 {
+    bytes.iter().take(8).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
 pub(crate) fn corrupt() -> Error {
     Error::other("it is corrupt")
 }

@@ -101,6 +101,7 @@ def evaluate(
     if in_flight < 1:
         raise ValueError(f"in_flight must be at least 1, not {in_flight}")
     scoring = _Scoring(step, batches, metrics, in_flight, progress, patience)
+    scoring.check_columns()
     fetched = scoring.run_in_place() if checkpoint is None else None
     if fetched is None:
         if checkpoint is None and isinstance(batches, Iterator):
@@ -148,6 +149,10 @@ class _Scoring:
                 f"the step would change {changed}. Leave out its updates, call train(False) on a PyTorch "
                 "model, and give the dataset that it reads as the batches",
             )
+
+    def check_columns(self) -> None:
+        if isinstance(self._batches, Dataset):
+            self._patiently(functools.partial(self._batches._check_suits_model, self._step.session))
 
     def run_in_place(self) -> Fetched | None:
         """None if the weights may have changed meanwhile. A rollback can do that without taking a number."""

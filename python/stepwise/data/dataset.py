@@ -259,6 +259,15 @@ class Dataset:
         except Refusal as refusal:
             raise InvalidRequest(f"{self!r} {refusal}") from None
 
+    def _check_suits_model(self, session: Session) -> None:
+        """Refuses columns that meant something else in the files that the model has been trained on."""
+        pages = heritage.used_pages(session, self.name)
+        try:
+            for page, is_named in pages or heritage.first_pages(session, self.name, self._model):
+                passes.check_inherited(self._survey, page, is_named)
+        except Refusal as refusal:
+            raise InvalidRequest(f"{self!r} {refusal}") from None
+
     def _state(self, session: Session) -> State:
         last, first_page = self._last_pass(session), session.read(self._first_pages[0])
         state = State(0, last, {"files0": first_page}).completed(session, self.name)

@@ -108,3 +108,11 @@ def first_pages(session: Session, name: str, model: Model) -> list[tuple[np.ndar
         named = [(it, True) for it in pages if it.startswith(f"{name}/inherited/")]
         found += named or [(it, False) for it in pages]
     return [(session.read(it), is_named) for it, is_named in found]
+
+
+def used_pages(session: Session, name: str) -> list[tuple[np.ndarray, bool]]:
+    """The same, of the workspace's own datasets that have been read."""
+    variables = session.variables()
+    held = {it.name for it in variables}
+    states = ((State.read(session, it, held), it == name) for it in sorted(datasets_in(variables)))
+    return [(state.pages["files0"], is_named) for state, is_named in states if state and mark_of(state)]

@@ -349,13 +349,13 @@ def afresh(wanted: Wanted, state: State, position: int) -> Plan:
 
 
 def check_inherited(survey: Survey, first_page: np.ndarray, is_same_dataset: bool) -> None:
-    """Refuses columns that meant something else to the source of a warm start. The page is of its ledger."""
+    """Refuses columns that meant something else to the model's training. The page is of that ledger."""
     meanings = Ledger.meanings_in(first_page)
     for (source, role), (kind, is_stated) in survey.meanings.items():
         before = kind_in(meanings, (source, role)) or kind
         if not is_stated and before != kind and (is_same_dataset or is_mendable(role, before, kind)):
             why = mismatch(source, role, (before, "the files before"), (kind, "these"))
-            raise Refusal(f"does not suit the model that this one starts from: {why}")
+            raise Refusal(f"does not suit the files that the model was trained on: {why}")
 
 
 def has_finished(wanted: Wanted, state: State) -> bool:
