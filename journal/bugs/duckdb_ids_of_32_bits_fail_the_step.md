@@ -4,7 +4,7 @@
 
 **How it showed.** A column of 32-bit hashes, written with `PARQUET_VERSION V2`, failed every step with "'min_delta' too large".
 
-**Cause.** DuckDB works out the differences in 64 bits, and the `parquet` crate refuses one that does not fit the column.
+**Cause.** DuckDB works out the differences in 64 bits, and the `parquet` crate refuses one that does not fit the column. So does pyarrow.
 
 **Fix.** The code that already unpacked strings' lengths now unpacks such pages, and keeps the low 32 bits. A page is held unpacked while it is read, at four bytes a value.
 

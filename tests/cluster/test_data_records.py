@@ -353,14 +353,20 @@ def test_and_so_is_a_sorted_one(tmp_path):
     expect_fixed(report is None, "the old rows were trained on again")
 
 
-@known_issue("days_that_hardly_differ_are_refused_as_copies")
-def test_a_day_that_differs_from_the_last_only_in_a_few_late_rows_is_no_copy(tmp_path):
-    report, days = None, [pa.table({"user": USERS, "label": np.arange(20_000) == it}) for it in (7000, 9000)]
+def test_a_day_that_differs_from_the_last_in_two_rows_may_be_a_mended_copy(tmp_path):
+    days = [pa.table({"user": USERS, "label": np.arange(20_000) == it}) for it in (7000, 9000)]
     with sw.serial() as session:
         train_on_tables(session, tmp_path, {0: days[0]})
-        with contextlib.suppress(sw.InvalidRequest):
-            report = train_on_tables(session, tmp_path, {1: days[1]})
-    expect_fixed(report is not None, "the second day was refused")
+        with pytest.raises(
+            sw.InvalidRequest, match=r"1\.parquet with rows of a file.*a column that has the day"
+        ):
+            train_on_tables(session, tmp_path, {1: days[1]})
+    dated = [it.append_column("day", [[day] * len(it)]) for day, it in enumerate(days)]
+    with sw.serial() as session:
+        assert [train_on_tables(session, tmp_path / "dated", {day: dated[day]}).steps for day in (0, 1)] == [
+            1,
+            1,
+        ]
 
 
 def test_fit_waits_out_an_outage_while_it_samples_files(tmp_path):

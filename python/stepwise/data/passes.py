@@ -237,7 +237,8 @@ class _Past:
         if copy:
             raise Refusal(
                 f"has new files such as {self.files[new[copy[0]]].name} with rows of a file that has been "
-                f"read, as after a compaction. {_SAY_WHAT_WAS_READ}"
+                f"read, as after a compaction. {_SAY_WHAT_WAS_READ}. If new days repeat nearly all rows, "
+                "also read a column that has the day"
             )
 
     def with_samples(self, ledger: Ledger) -> Ledger:
