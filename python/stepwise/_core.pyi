@@ -7,6 +7,7 @@ from typing import Any, TypeAlias, final, type_check_only
 import numpy as np
 
 __all__ = [
+    "HISTORY_PAGE",
     "Connection",
     "DirectFile",
     "Feeds",
@@ -24,6 +25,7 @@ __all__ = [
     "keys_of",
 ]
 __version__: str
+HISTORY_PAGE: int
 
 _Value: TypeAlias = tuple[int, int]  # A node, and one of its outputs.
 _Region: TypeAlias = tuple[str, tuple[int, int, Sequence[int]] | None, Sequence[tuple[int, _Value, _Value]]]

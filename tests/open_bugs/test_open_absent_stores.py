@@ -2,11 +2,10 @@
 
 import subprocess
 import sys
-from concurrent.futures import wait
 
 import pytest
 from known_issues import expect_fixed, known_issue
-from troubles import FOR_EVER, adder, counting_step, error_of, in_background
+from troubles import adder, error_of
 from waiting import in_a_thread
 
 import stepwise as sw
@@ -70,18 +69,3 @@ def test_a_write_beside_a_running_loop_is_confirmed_while_the_store_is_away(clus
 
     error = error_of(sw.fit, adder(session), 8, in_flight=1, on_result=on_result)
     expect_fixed(errors == [None] and not error, f"the write gave {errors}, and the loop {error!r}")
-
-
-@known_issue("silent_store_kills_a_step_that_does_not_need_it")
-def test_a_long_step_outlasts_a_save_that_waits_for_a_silent_store(cluster, store):
-    own, bystander, neighbour = cluster.session("own"), cluster.session("shared"), cluster.session("shared")
-    neighbour.read(sw.Graph().variable("scratch", (3,)))
-    for session in own, bystander:
-        adder(session, "w", (100_000, 8), shards=2).run()
-    steps = counting_step(own), counting_step(bystander)
-    inject.hang_store(store)
-    own.start_save()
-    neighbour.start_save()
-    in_background(neighbour.drop, "scratch")
-    ended = wait([step.submit(FOR_EVER) for step in steps], 35).done
-    expect_fixed(not ended, [it.exception() for it in ended])

@@ -100,7 +100,6 @@ def test_the_small_fetches_of_a_saved_step_outlast_the_masters_log(cluster):
     expect_fetches(cluster, save_and_lose_log)
 
 
-@known_issue("own_pause_expires_large_fetches")
 def test_a_paused_program_gets_the_fetches_of_a_step_that_committed_meanwhile(cluster):
     expect_fetches(cluster, lambda _: time.sleep(35), size=16_000, loses_answer=False)
 

@@ -1,13 +1,10 @@
 """Open bugs in which a call waits or fails for something that it does not need."""
 
-import time
 from concurrent.futures import wait
 
-import numpy as np
 import pytest
 from known_issues import expect_fixed, known_issue
-from troubles import FOR_EVER, adder, counted, counting_step, error_of, frozen, in_background, session_by_line
-from waiting import eventually
+from troubles import FOR_EVER, adder, counting_step, error_of, frozen, in_background
 
 import stepwise as sw
 from stepwise._session.remote import _Pinned
@@ -17,37 +14,6 @@ from stepwise._session.remote import _Pinned
 def cluster():
     with sw.local(3, 2, machines=5) as cluster:
         yield cluster
-
-
-@known_issue("history_and_fit_hang_while_another_session_trains")
-@pytest.mark.parametrize("call", ["history", "fit"])
-def test_a_call_ends_though_another_session_commits_between_any_two_requests(cluster, call):
-    other, commits = adder(cluster.session("w"), "other"), []
-    with session_by_line(cluster, "w", "run") as (session, line):
-        step = adder(session)
-        line.before_request = lambda: commits.append(error_of(other.run))
-        outcome = in_background(session.history if call == "history" else lambda: sw.fit(step, 5))
-        eventually(lambda: outcome.done() or len(commits) > 200)
-        has_ended, line.before_request = outcome.done(), lambda: None
-        outcome.result()
-    expect_fixed(has_ended, "it took 200 round trips, and ended only when the other session stopped")
-
-
-@known_issue("waiting_evaluation_stops_another_sessions_training")
-def test_an_evaluation_that_waits_for_a_long_step_holds_back_no_training(cluster):
-    g = sw.Graph()
-    x, y = g.variable("x", (), "int64"), g.variable("y", (), "int64")
-    long = cluster.session("w").compile(updates=x.assign(counted(g)))
-    train, evaluate = cluster.session("w").compile(updates=y.add(1)), cluster.session("w").compile(x + y)
-    working = long.submit(FOR_EVER)
-    long.session.status()  # The leader has read the step by the time that it answers this.
-    train.run()
-    evaluate.submit()
-    evaluate.session.status()
-    time.sleep(0.5)
-    late = wait([train.submit() for _ in range(5)], 10).not_done
-    assert not working.done()
-    expect_fixed(not late, f"{len(late)} of 5 steps still wait")
 
 
 @known_issue("raising_copies_fails_another_sessions_long_step")
@@ -90,12 +56,3 @@ def test_a_sparse_update_of_a_16_bit_table_needs_only_the_shards_of_its_ids(clus
     with frozen(it for it in nodes if it.machine == first):
         error = error_of(step.run, {"ids": [999]})
     expect_fixed(not error, repr(error))
-
-
-@known_issue("large_read_of_empty_rows_is_called_overloaded")
-def test_many_rows_with_no_elements_can_be_read(cluster):
-    session = cluster.session()
-    session.read(sw.Graph().variable("table", (10_000, 0)), [0])
-    read = in_background(session.read, "table", np.arange(9000)[::-1])
-    expect_fixed(not read.exception(), repr(read.exception()))
-    assert read.result().shape == (9000, 0)

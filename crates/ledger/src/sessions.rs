@@ -28,7 +28,7 @@ pub struct Sessions {
     /// That of the last time that the masters resumed, unless a loss has covered whatever lay beyond it.
     #[serde(default)]
     horizon: Option<Horizon>,
-    /// Each with the count of edits at its cancel, and the call that was cancelled.
+    /// Each with the count of edits at its cancel, and the call that cancelled it.
     #[serde(default)]
     cancelled: BTreeMap<HashedKey, (u64, SessionId, CallId)>,
 }
@@ -69,7 +69,7 @@ impl Sessions {
         }
     }
 
-    /// The call that was cancelled under this key, unless a program has asked for the key since.
+    /// The call that cancelled this key, unless a program has asked for the key since.
     pub fn cancel_of(&self, key: HashedKey) -> Option<(SessionId, CallId)> {
         self.cancelled.get(&key).map(|&(_, session, call)| (session, call))
     }

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from stepwise import _core
-from stepwise._session import growth
+from stepwise._session import budgets, growth
 from stepwise._session.built import BuiltStep
 from stepwise._session.records import (
     BegunLoop,
@@ -33,7 +33,7 @@ T = TypeVar("T")
 class Backend(ABC):
     def _budget(self) -> contextlib.AbstractContextManager[None]:
         """Surrounds the stages of one call of the user's."""
-        return contextlib.nullcontext()
+        return budgets.one_call(contextlib.nullcontext())
 
     @abstractmethod
     def _compile(self, built: BuiltStep, placer: str) -> tuple[Any, Explanation]:

@@ -29,7 +29,7 @@ from stepwise._session.arguments import (
     name_of,
 )
 from stepwise._session.backend import Backend
-from stepwise._session.budgets import staged
+from stepwise._session.budgets import note_change, staged
 from stepwise._session.notes import Notes
 from stepwise._session.records import (
     Checkpoint,
@@ -40,7 +40,7 @@ from stepwise._session.records import (
     VariableInfo,
 )
 from stepwise._session.snapshot import ALL_ROWS, Rows, Snapshot, span_of
-from stepwise._session.step import CompiledStep, after_creating
+from stepwise._session.step import CompiledStep
 from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, OutcomeUnknown, StepsLost
 from stepwise.keyed import KeyedEmbedding
@@ -116,8 +116,6 @@ class Session(Backend):
     @staged
     def read(self, variable: Variable | str, rows: Any = None) -> np.ndarray:
         """A variable's value after the session's earlier steps: all of it, or `rows` (ids or a slice)."""
-        name = name_of(variable)
-
         try:
             return self._read(variable, rows)
         except NoSuchVariable:
@@ -125,8 +123,7 @@ class Session(Backend):
                 raise
         checked_rows(declared(variable), rows)
         self._create(variable)
-        with after_creating(name):
-            return self._read(variable, rows)
+        return self._read(variable, rows)
 
     def _read(self, variable: Variable | str, rows: Any) -> np.ndarray:
         """Which rows are meant depends on the variable's shape, so it goes by the shape that it last saw."""
@@ -178,19 +175,17 @@ class Session(Backend):
                 raise graph_error(f"write to '{name}'", found)
             return write.assignment(info, values, checked_rows(info, rows, "write to"))
 
-        with contextlib.ExitStack() as stack:
-            try:
-                info = find(self.variables(), name)
-            except NoSuchVariable:
-                if isinstance(variable, str):
-                    raise
-                assignment(declared(variable)).check_values()
-                # A snapshot is refused for a loss, as the write's step would be, but a compile is not.
-                self._with_snapshot(lambda _: None, {})
-                self._create(variable)
-                stack.enter_context(after_creating(name))
-                info = find(self.variables(), name)
-            result = self._write(info, assignment(info), progress)
+        try:
+            info = find(self.variables(), name)
+        except NoSuchVariable:
+            if isinstance(variable, str):
+                raise
+            assignment(declared(variable)).check_values()
+            # A snapshot is refused for a loss, as the write's step would be, but a compile is not.
+            self._with_snapshot(lambda _: None, {})
+            self._create(variable)
+            info = find(self.variables(), name)
+        result = self._write(info, assignment(info), progress)
         self._notes.writes[name] = result.step
         return result
 
@@ -484,6 +479,7 @@ class Session(Backend):
     def _create(self, variable: Variable) -> None:
         # Compiling anything that uses a variable creates it. This fetches none of its rows.
         self.compile(variable[np.zeros(0, np.int64)] if variable.shape else variable)
+        note_change(f"the call has made the variable '{variable.name}'", covers_refusals=True)
 
     def _write(self, info: VariableInfo, what: Assignment, progress: bool | None) -> Result:
         update, feeds = write.fed_update(info, what)

@@ -13,9 +13,10 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from stepwise import _core
+from stepwise._session import budgets
 from stepwise._session.cancellable import Cancellable
 from stepwise._session.settler import Settler
-from stepwise.errors import Error, InvalidRequest, OutcomeUnknown, SecurityWarning
+from stepwise.errors import InvalidRequest, SecurityWarning
 
 Addresses = str | Iterable[str]
 Folder = str | os.PathLike[str]
@@ -104,9 +105,12 @@ class Connection:
         self.native.start_call(call, json.dumps(request))
         return call
 
+    def budget(self) -> contextlib.AbstractContextManager[None]:
+        """The calls that this thread makes in the block are stages of one: see `budgets`."""
+        return budgets.one_call(self._shared_patience())
+
     @contextlib.contextmanager
-    def budget(self) -> Iterator[None]:
-        """The calls that this thread makes in the block are stages of one, and their stalls add up."""
+    def _shared_patience(self) -> Iterator[None]:
         is_outermost = self.native.open_budget()
         try:
             yield
@@ -121,15 +125,6 @@ class Connection:
                 self.settler.join()
         finally:
             self._close()
-
-
-@contextlib.contextmanager
-def following_up(change: str) -> Iterator[None]:
-    """For the calls that follow a change and report on it. Their errors must not say that nothing changed."""
-    try:
-        yield
-    except Error as error:
-        raise OutcomeUnknown(f"{change} was accepted, but its result could not be read: {error}") from error
 
 
 def _masters(addresses: Addresses) -> list[str]:

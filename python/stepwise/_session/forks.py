@@ -11,6 +11,7 @@ import numpy as np
 from stepwise._graph.graph import Graph
 from stepwise._session import control
 from stepwise._session.base import Session
+from stepwise._session.budgets import note_change
 from stepwise._session.connection import Connection
 from stepwise._session.records import Checkpoint
 from stepwise.errors import CheckpointError, Denied, GraphError, InvalidRequest
@@ -72,6 +73,7 @@ def _create(session: Session, source: Source) -> Source:
                 "Unknown"
             )
     session.compile([it[np.zeros(0, np.int64)] if it.shape else it for it in graph.variables.values()])
+    note_change("the fork has been made")
     session._await_loads(None)
     return source
 

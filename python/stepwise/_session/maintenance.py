@@ -5,7 +5,8 @@ from __future__ import annotations
 import time
 
 from stepwise._session import control
-from stepwise._session.connection import Addresses, Connection, Folder, following_up
+from stepwise._session.budgets import note_change
+from stepwise._session.connection import Addresses, Connection, Folder
 
 POLL_SECONDS = 0.1
 
@@ -26,9 +27,10 @@ def drain(
     """
     connection = Connection(addresses, None, credentials)
     try:
-        control.set_draining(connection, machine, not undo)
-        deadline = time.monotonic() + (0 if undo else wait)
-        with following_up("the drain"):
+        with connection.budget():
+            control.set_draining(connection, machine, not undo)
+            note_change("the drain was accepted", covers_refusals=True)
+            deadline = time.monotonic() + (0 if undo else wait)
             while any(
                 it["name"] == machine and it["in_use"] for it in control.status(connection)["machines"]
             ):

@@ -20,10 +20,10 @@ from stepwise._session import control, forks, write
 from stepwise._session.arguments import name_of
 from stepwise._session.backend import T
 from stepwise._session.base import EXCHANGES, Session
-from stepwise._session.budgets import staged
+from stepwise._session.budgets import note_change, staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import ends_within
-from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall, following_up
+from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall
 from stepwise._session.growth import Growth, stands_in_for
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import (
@@ -89,15 +89,7 @@ def connect(
     history. A third item names the source's owner, if that is another user. A workspace that is that fork
     already is only opened, and any other that is not empty raises `InvalidRequest`.
     """
-    source = forks.source_of(fork, workspace)
-    session = RemoteSession(addresses, workspace, run, credentials, owner)
-    try:
-        if source is not None:
-            forks.make(session, session._connection, source)
-    except BaseException:
-        session.close(wait=False)
-        raise
-    return session
+    return RemoteSession(addresses, workspace, run, credentials, owner, forks.source_of(fork, workspace))
 
 
 class RemoteSession(Session):
@@ -110,6 +102,7 @@ class RemoteSession(Session):
         run: str | None,
         credentials: Folder | None,
         owner: str | None = None,
+        fork_of: forks.Source | None = None,
     ) -> None:
         super().__init__(workspace, run)
         self._shares_run, self._owner = self._is_named, owner
@@ -119,7 +112,11 @@ class RemoteSession(Session):
         self._cluster: object = None
         """The local cluster that opened it, if one did, which it keeps alive."""
         try:
-            control.greet(self._connection)
+            with self._budget():
+                control.greet(self._connection)
+                if fork_of is not None:
+                    note_change(f"the workspace {workspace!r} has been opened")
+                    forks.make(self, self._connection, fork_of)
         except BaseException:
             self.close(wait=False)
             raise
@@ -163,10 +160,10 @@ class RemoteSession(Session):
             raise InvalidRequest(f"the workspace has no shard {shard} of {name!r}")
         state = [it for it, home in before.items() if it.startswith(f"{name}/") and home == before[name]]
         control.move(self._connection, [(it, int(shard)) for it in (name, *state)], to)
-        with following_up("the move"):
-            if name not in (after := homes()):
-                raise InvalidRequest(f"the workspace no longer has a shard {shard} of {name!r}")
-            return after[name]
+        note_change("the move was accepted", covers_refusals=True)
+        if name not in (after := homes()):
+            raise InvalidRequest(f"the workspace no longer has a shard {shard} of {name!r}")
+        return after[name]
 
     def _start_save(self, full: bool, name: str | None, ends_loop: bool) -> Future[Checkpoint]:
         return control.start_save(self._connection, full=full, name=name, ends_loop=ends_loop)
@@ -176,7 +173,8 @@ class RemoteSession(Session):
 
     def _fork_into(self, other: Session, checkpoint: Checkpoint) -> None:
         assert isinstance(other, RemoteSession), "this session has opened it"
-        forks.make(other, other._connection, forks.Source(self.workspace, checkpoint.id, self._owner))
+        with other._budget():
+            forks.make(other, other._connection, forks.Source(self.workspace, checkpoint.id, self._owner))
 
     def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint:
         return control.name_checkpoint(self._connection, checkpoint, name, replace=replace)
@@ -201,9 +199,9 @@ class RemoteSession(Session):
             page = control.history(self._connection, after=last[0].step - 1 if last else 0)
             if page[: len(last)] != last:
                 pages.pop()
-            elif len(page) > len(last):
-                pages.append(page[len(last) :])
-            else:
+                continue
+            pages.append(page[len(last) :])
+            if len(page) < _core.HISTORY_PAGE:
                 return [commit for page in pages for commit in page]
 
     def _history_after(self, step: int) -> list[Commit]:
@@ -393,7 +391,7 @@ class RemoteSession(Session):
             pinned = control.start_pin(self._connection, scope)
             try:
                 snapshot = _Pinned(self._connection, pinned.result())
-                # A snapshot goes with its leader. Chunks of two must not mix, so the read starts again.
+                # A snapshot can go, as with its leader. Chunks of two must not mix, so the read starts again.
                 with contextlib.suppress(ConnectionResetError):
                     return use(snapshot)
             finally:

@@ -17,7 +17,7 @@ from stepwise._graph.lock import exclusive
 from stepwise._graph.tables import KEYS
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import flatten_effects
-from stepwise._session import claims, evaluations, kinds, running, sources
+from stepwise._session import budgets, claims, evaluations, kinds, running, sources
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result
@@ -44,17 +44,6 @@ def failed(error: Error) -> Future:
     future: Future = Future()
     future.set_exception(error)
     return future
-
-
-@contextlib.contextmanager
-def after_creating(name: str) -> Iterator[None]:
-    """For the rest of a call that has made its variable. Made again, it can say that it changed nothing."""
-    try:
-        yield
-    except OutcomeUnknown:
-        raise
-    except Error as error:
-        raise OutcomeUnknown(f"the call has made the variable '{name}', but then: {error}") from error
 
 
 @contextlib.contextmanager
@@ -183,11 +172,13 @@ class CompiledStep:
         key = self._key(given)
         work = self._prepare_for(feeds, given)
         if timeout is not None:
-            return wait_or_cancel(self._submit(work, key), timeout)
-        finish = self._finisher(work, key)
-        return finish(
-            self.session._run(work.variant.handle, key, work.feeds, work.variant.unless(self.session))
-        )
+            result = wait_or_cancel(self._submit(work, key), timeout)
+        else:
+            finish, unless = self._finisher(work, key), work.variant.unless(self.session)
+            result = finish(self.session._run(work.variant.handle, key, work.feeds, unless))
+        if work.variant.updated:
+            budgets.note_change("one of the call's steps has committed")
+        return result
 
     def submit(self, feeds: Feeds | None = None, key: str | None = None) -> Future[Result]:
         """Like `run`, but returns at once unless hundreds of the session's steps are already waiting.

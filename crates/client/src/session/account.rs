@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, Progress, Work};
 use stepwise_protocol::deadline::{Cause, Scope, Stalls};
-use stepwise_protocol::timing::{LONG_ATTEMPT, RESUMING, UNNOTICED};
+use stepwise_protocol::timing::{LONG_ATTEMPT, PROMPT, RESUMING, UNNOTICED};
 
 /// What one session's calls have been charged with.
 #[derive(Debug, Default)]
@@ -18,6 +18,9 @@ pub(super) struct Account {
     reported: Stalls,
     /// All the time since this counts, until a leader vouches for it.
     vouched_at: Duration,
+    /// The calls that a leader has left out of its word, since they wait for the store, and when it last vouched for those too.
+    store_calls: Box<[CallId]>,
+    all_vouched_at: Duration,
     /// When the session was opened on its link, if it is open.
     opened_at: Option<Duration>,
     has_lost_link: bool,
@@ -35,7 +38,7 @@ impl Account {
         if self.has_lost_link {
             self.own.charge(Scope::Session, Cause::NoLeader, now..now + RESUMING);
         }
-        self.vouched_at = now;
+        (self.vouched_at, self.all_vouched_at) = (now, now);
         self.opened_at = Some(now);
     }
 
@@ -43,6 +46,9 @@ impl Account {
     pub fn note_link_lost(&mut self, heard_at: Duration, first_step: Option<CallId>) {
         let Some(opened_at) = self.opened_at.take() else { return };
         self.has_lost_link = true;
+        for call in std::mem::take(&mut self.store_calls) {
+            self.own.charge(Scope::Only(call), Cause::Store, self.all_vouched_at..self.vouched_at);
+        }
         // A step's attempt is no older than its last restart, however old the link is.
         // A wait from before the step ahead ended does not date it, since the time in between was that one's work.
         if let Some(step) = first_step
@@ -81,7 +87,7 @@ impl Account {
 
     /// Notes that no call has been waiting until now. An idle session seeks no leader, so it is no stall to have had none.
     pub fn note_idle(&mut self, now: Duration) {
-        self.vouched_at = now;
+        (self.vouched_at, self.all_vouched_at) = (now, now);
     }
 
     pub fn note_first_step_failed(&mut self, now: Duration) {
@@ -95,7 +101,8 @@ impl Account {
     }
 
     /// Takes in the answer to a ping that was sent at `pinged_at`.
-    pub fn note_progress(&mut self, Progress { work, stalls, now, .. }: &Progress, pinged_at: Duration) {
+    pub fn note_progress(&mut self, progress: &Progress, pinged_at: Duration) {
+        let Progress { work, stalls, now, store_calls, .. } = progress;
         if self.opened_at.is_none() {
             return;
         }
@@ -106,13 +113,25 @@ impl Account {
             Work::Store(age) => age,
         };
         if let Some(age) = age {
-            self.vouched_at = self.vouched_at.max(pinged_at.saturating_sub(age));
+            self.all_vouched_at = self.all_vouched_at.max(pinged_at.saturating_sub(age));
+        }
+        self.vouched_at = self.vouched_at.max(self.all_vouched_at);
+        if let Some(calls) = store_calls {
+            self.vouched_at = self.vouched_at.max(pinged_at);
+            self.store_calls.clone_from(calls);
+        } else if *work == Work::Machines {
+            self.store_calls = Box::default();
         }
     }
 
-    /// For how long no leader has vouched for the calls.
+    /// Whether a call waits for the store while the leader vouches for the session's steps.
+    pub fn waits_alone(&self, call: CallId, now: Duration) -> bool {
+        self.store_calls.contains(&call) && now < self.vouched_at + PROMPT
+    }
+
+    /// For how long no leader has vouched for all the calls.
     pub fn unvouched_for(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.vouched_at)
+        now.saturating_sub(self.all_vouched_at)
     }
 
     /// All that counts against the calls now. If the session is open, its leader has been silent since the given time.
@@ -120,6 +139,9 @@ impl Account {
         let mut charges = self.known_stalls();
         charges.charge(Scope::Session, Cause::NoLeader, silent_since.unwrap_or(self.vouched_at)..now);
         charges.charge(Scope::Session, Cause::Unvouched, self.vouched_at..now);
+        for &call in &self.store_calls {
+            charges.charge(Scope::Only(call), Cause::Unvouched, self.all_vouched_at..now);
+        }
         charges
     }
 

@@ -360,6 +360,18 @@ impl Calls {
         self.tidying.extend(self.snapshots.remove(&snapshot).map(Request::Unpin));
     }
 
+    /// Notes that the leader has let a snapshot go, and that its reader is told to start again. False if that was known.
+    pub(super) fn lose_snapshot(&mut self, snapshot: SnapshotId, now: Duration) -> bool {
+        self.interrupt_reader(snapshot);
+        self.interrupted_at = now;
+        self.snapshots.remove(&snapshot).is_some()
+    }
+
+    fn interrupt_reader(&mut self, snapshot: SnapshotId) {
+        let began = self.readers.get(&snapshot).map(|&(began, _)| began);
+        self.interrupted = self.interrupted.into_iter().chain(began).min();
+    }
+
     /// Starts a new streak if the one that `failed` belongs to is the current one, and broken.
     pub(super) fn notice(&mut self, failed: CallId) {
         // An earlier step that failed by its own fault tells the caller nothing of the break.
@@ -387,8 +399,7 @@ impl Calls {
                 }
             } else if let Request::Read(snapshot, ..) = &mut request {
                 let Some(&leaders) = self.snapshots.get(snapshot) else {
-                    let began = self.readers.get(snapshot).map(|&(began, _)| began);
-                    self.interrupted = self.interrupted.into_iter().chain(began).min();
+                    self.interrupt_reader(*snapshot);
                     self.abandon(id, &Error::NotLeader(None));
                     continue;
                 };
@@ -480,6 +491,15 @@ impl Calls {
         while let Some((&id, call)) = self.pending.first_key_value() {
             self.abandon(id, if call.step().is_some() { for_steps } else { for_others });
         }
+    }
+
+    /// Ends one call without the leader's word, while the link goes on.
+    pub(super) fn give_up(&mut self, id: CallId, cause: &Error) {
+        let Some(request) = self.request(id) else { return };
+        if let &Request::Compile(compiled, ..) = request {
+            self.tidying.push(Request::Release(compiled));
+        }
+        self.abandon(id, cause);
     }
 
     fn abandon(&mut self, id: CallId, cause: &Error) {

@@ -8,6 +8,7 @@ mod account;
 mod calls;
 mod courier;
 mod depots;
+mod expiry;
 mod io;
 mod parcels;
 mod search;
@@ -22,15 +23,15 @@ use courier::Courier;
 pub use io::{Identity, Limits, LinkId, Outcome, Output};
 use search::Search;
 pub use stages::BudgetId;
-use stages::{Stage, Stages};
+use stages::Stages;
 use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
     CallId, CompiledId, Error, FIRST_UNASKED_PING, NEWS, Open, PING, Progress, Reply, Request, SnapshotId,
     Work, WorkspaceIdentity,
 };
-use stepwise_protocol::deadline::{Cause, Deadline, Scope, Stalls, Waiter};
-use stepwise_protocol::timing::{CLIENT_MOST_STALLED, CLIENT_PATIENCE, PING_AFTER, PROMPT};
+use stepwise_protocol::deadline::{Cause, Scope};
+use stepwise_protocol::timing::{PING_AFTER, PROMPT};
 use stepwise_protocol::{Generation, StepNumber};
 use stepwise_tensor::Tensor;
 
@@ -45,8 +46,6 @@ const NEWS_AFTER: Duration = Duration::from_secs(2);
 const SEARCH_AFTER: Duration = Duration::from_millis(600);
 /// After this much, plus the time that feeds take to send, a new link to the same master is tried as well.
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
-/// The slowest link that feeds are assumed to cross. A silent leader is trusted for as much longer as they would take on it.
-const SLOWEST_BYTES_PER_SECOND: f64 = 10e6;
 
 /// The connection to the master that last said it leads.
 #[derive(Debug)]
@@ -126,8 +125,8 @@ impl Session {
         }
     }
 
-    /// Makes any call that has no method of its own here. A [`Request::Read`] whose snapshot went with its
-    /// link ends in [`Error::NotLeader`], and the reader should start again; no other call ever does. The next
+    /// Makes any call that has no method of its own here. A [`Request::Read`] whose snapshot has gone, as with its
+    /// link, ends in [`Error::NotLeader`], and the reader should start again; no other call ever does. The next
     /// [`Request::Pin`] is taken for that if it comes at once, and goes on with what is left of the reader's patience.
     pub fn call(&mut self, now: Duration, request: Request) -> CallId {
         if matches!(request, Request::Acknowledge(_)) {
@@ -249,25 +248,9 @@ impl Session {
     pub fn tick(&mut self, now: Duration) {
         self.courier.tick(now, &mut self.account);
         let Some(oldest) = self.calls.waiting_since() else { return self.search.stop(&mut self.outputs) };
-        if self.has_expired(oldest, now) || self.has_stage_expired(now) {
-            let waited = self.limits.patience;
-            if let Some(link) =
-                self.link.as_ref().filter(|link| link.open && now < link.silent_since + PROMPT)
-            {
-                // A save that has spent its patience on faults may only just have come to the store.
-                let has_waited = self.account.unvouched_for(now) >= self.deadline().most_stalled / 2;
-                let what = match link.awaits_store && has_waited {
-                    true => "the checkpoint store, or a warm start's file, made no headway",
-                    false => "the cluster met one fault after another",
-                };
-                return self.give_up(format!("{what} for {waited:.0?}"));
-            }
-            if let Some(refusal) = &self.refusal {
-                return self.give_up(format!("the session could not be opened in {waited:.0?}: {refusal}"));
-            }
-            let (masters, trouble) = (self.search.addresses(), &self.trouble);
-            let trouble = if trouble.is_empty() { String::new() } else { format!(" ({trouble})") };
-            return self.give_up(format!("no leader among {masters} answered in {waited:.0?}{trouble}"));
+        let expired = self.expired_calls(oldest, now);
+        if !expired.is_empty() {
+            return self.end_expired(&expired, now);
         }
         let sending = self.sending_time();
         let Some(link) = &mut self.link else { return self.search.poll(now, None, &mut self.outputs) };
@@ -349,7 +332,7 @@ impl Session {
                 if outcome.is_err() && self.calls.first_step() == Some(call) {
                     self.account.note_first_step_failed(now);
                 }
-                self.answer(call, outcome);
+                self.answer(now, call, outcome);
                 self.courier.send(now);
             }
         }
@@ -404,56 +387,6 @@ impl Session {
         }
         for call in self.calls.snapshots_behind_steps(arriving.first) {
             self.account.charge(Scope::Only(call), Cause::Silence, time(arriving.snapshots_stalled_since));
-        }
-    }
-
-    fn deadline(&self) -> Deadline {
-        let least_wait = self.limits.patience;
-        Deadline {
-            least_wait,
-            most_stalled: CLIENT_MOST_STALLED.mul_f64(least_wait.div_duration_f64(CLIENT_PATIENCE)),
-        }
-    }
-
-    /// Whether it is time to give some call up.
-    fn has_expired(&self, oldest: Duration, now: Duration) -> bool {
-        now >= oldest + self.limits.patience && {
-            let charges = self.charges(now);
-            self.calls.most_charged(charges.firsts()).any(|it| charges.has_expired(it, self.deadline(), now))
-        }
-    }
-
-    fn charges(&self, now: Duration) -> Stalls {
-        // A ping may be waiting behind feeds.
-        let link = self.link.as_ref().filter(|link| link.open);
-        self.account.charges(link.map(|link| link.silent_since + self.sending_time()), now)
-    }
-
-    /// How long the unanswered feeds may take to reach the leader.
-    fn sending_time(&self) -> Duration {
-        Duration::from_secs_f64(self.calls.inline_feed_bytes() as f64 / SLOWEST_BYTES_PER_SECOND)
-    }
-
-    fn has_stage_expired(&self, now: Duration) -> bool {
-        let mut late =
-            self.stages.iter().filter(|(_, it)| now >= it.earlier.began + self.limits.patience).peekable();
-        let Some(charges) = late.peek().map(|_| self.charges(now)) else { return false };
-        late.any(|(call, stage)| {
-            let earlier = stage.earlier.stalled_for(now);
-            stage_stalled_for(&self.calls, &charges, call, stage, now)
-                .is_some_and(|stalled| self.is_too_long(stage.earlier.began, earlier + stalled, now))
-        })
-    }
-
-    fn is_too_long(&self, began: Duration, stalled: Duration, now: Duration) -> bool {
-        self.deadline().is_reached(now.saturating_sub(began), stalled)
-    }
-
-    /// Comes before a call can end with anything but a failure, so that the next stage is charged with its stalls.
-    fn update_stages(&mut self, now: Duration) {
-        if !self.stages.is_empty() {
-            let (calls, stalls) = (&self.calls, self.account.known_stalls());
-            self.stages.update(now, |call, stage| stage_stalled_for(calls, &stalls, call, stage, now));
         }
     }
 
@@ -547,15 +480,4 @@ impl Session {
             self.account.note_link_lost(link.silent_since, self.calls.first_step());
         }
     }
-}
-
-/// How long one stage has itself been stalled, unless it has ended.
-fn stage_stalled_for(
-    calls: &Calls,
-    stalls: &Stalls,
-    call: CallId,
-    stage: &Stage,
-    now: Duration,
-) -> Option<Duration> {
-    Some(stalls.stalled_for(Waiter { began: stage.began, ..calls.waiter(call)? }, now))
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stepwise_protocol::client::{CallId, Error, Reply, Request};
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::deadline::{Cause, Scope};
 use stepwise_protocol::parcel::{self, DepotAnswer, Parcel};
 
 use super::courier::Collection;
@@ -19,7 +20,7 @@ impl Session {
         if let Some(call) = self.courier.received(now, from, answer, &mut self.account)
             && let Some(reply) = self.incomplete.remove(&call)
         {
-            self.answer(call, Ok(reply));
+            self.answer(now, call, Ok(reply));
         }
         self.courier.send(now);
     }
@@ -35,7 +36,7 @@ impl Session {
     /// Gives a call the leader's answer, once any parcels that this names have been collected.
     ///
     /// Rule: only the parcels that the answer names make it up. Others may be of attempts that were undone.
-    pub(super) fn answer(&mut self, call: CallId, outcome: Outcome) {
+    pub(super) fn answer(&mut self, now: Duration, call: CallId, outcome: Outcome) {
         let collection = match &outcome {
             Ok(Reply::CommittedWithParcel(.., id)) => self.courier.collection(call, [*id].into_iter()),
             Ok(Reply::RowParcels(_, parts)) => self.courier.collection(call, parts.iter().map(|it| it.1)),
@@ -61,10 +62,25 @@ impl Session {
                 self.courier.end(call);
                 return self.calls.repeat(call);
             }
+            (Err(error), _) if error == Error::snapshot_gone() => self.start_read_again(now, call, error),
             (outcome, _) => outcome,
         };
         self.courier.end(call);
         self.calls.answer(call, outcome);
+    }
+
+    /// What a reader is told when the leader has let its snapshot go. That is a setback, so it cannot happen for ever.
+    fn start_read_again(&mut self, now: Duration, call: CallId, refusal: Error) -> Outcome {
+        match self.calls.request(call) {
+            Some(&Request::Read(snapshot, ..)) => {
+                if self.calls.lose_snapshot(snapshot, now) {
+                    self.account.charge(Scope::From(call), Cause::LongAttempt, now..now);
+                }
+                Err(Error::NotLeader(None))
+            }
+            Some(Request::Peek(..)) => Ok(Reply::Done),
+            _ => Err(refusal),
+        }
     }
 
     /// Follows the loss of the link to the leader. Reads are sent again like any unanswered call.

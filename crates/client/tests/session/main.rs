@@ -35,6 +35,8 @@ struct World {
     holds_opens: bool,
     /// While calls wait for the store: when they last got anywhere, if they have.
     store_progress: Option<Option<Duration>>,
+    /// The calls that do, if not all.
+    store_calls: Option<Box<[CallId]>>,
     /// What the leader says has held the calls up, on the test's own clock.
     stalls: Stalls,
     links: BTreeMap<LinkId, String>,
@@ -70,6 +72,7 @@ impl World {
             open_refusal: None,
             holds_opens: false,
             store_progress: None,
+            store_calls: None,
             stalls: Stalls::default(),
             links: BTreeMap::new(),
             seen: vec![],
@@ -109,7 +112,14 @@ impl World {
                 let work = self.store_progress.map_or(Work::Machines, on_store);
                 let stalls = self.stalls.clone();
                 let cluster = self.cluster.clone().map(Box::new);
-                Some(Ok(Reply::Progress(Progress { work, stalls, now: self.now, arriving: None, cluster })))
+                Some(Ok(Reply::Progress(Progress {
+                    work,
+                    stalls,
+                    now: self.now,
+                    cluster,
+                    store_calls: self.store_calls.clone(),
+                    ..Progress::default()
+                })))
             }
             Request::Compile(..) => Some(self.compile_outcome.clone()),
             Request::Recompile(..) => Some(self.compile_outcome.clone().map(|_| Reply::Done)),

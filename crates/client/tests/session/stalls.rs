@@ -167,6 +167,59 @@ fn a_read_that_keeps_starting_again_has_one_patience_for_all_its_attempts() {
 }
 
 #[test]
+fn a_read_whose_snapshot_the_leader_has_let_go_starts_again_but_not_for_ever() {
+    let mut world = World::new();
+    let mut restarts = 0;
+    let outcome = loop {
+        assert!(restarts <= 10, "it starts again for ever");
+        let pin = world.call(Request::Pin);
+        world.answer(pin, Ok(Reply::Pinned(SnapshotId(7), vec![])));
+        let Ok(Reply::Pinned(snapshot, _)) = world.outcomes[&pin] else { panic!() };
+        world.pass(125);
+        let reads =
+            [0..1, 1..2].map(|rows| world.call(Request::Read(snapshot, "v".into(), Rows::Range(rows))));
+        world.pass(1);
+        if let Some(outcome) = world.outcomes.get(&reads[0]) {
+            break outcome.clone();
+        }
+        for read in reads {
+            world.answer(read, Err(Error::snapshot_gone()));
+            assert_eq!(world.outcomes[&read], Err(Error::NotLeader(None)));
+        }
+        world.session.unpin(snapshot);
+        restarts += 1;
+    };
+    assert!(restarts == 10 && matches!(outcome, Err(Error::Unavailable(_))), "{restarts}: {outcome:?}");
+}
+
+#[test]
+fn a_call_that_waits_for_the_store_beside_a_long_step_fails_alone() {
+    let mut world = World::new();
+    let (save, step) = (world.call(Request::Save), world.submit("long"));
+    (world.store_progress, world.store_calls) = (Some(None), Some([save].into()));
+    world.pass(27);
+    assert!(matches!(world.outcomes[&save], Err(Error::Unconfirmed(_))));
+    world.pass(60);
+    assert!(!world.outcomes.contains_key(&step) && world.seen.len() == 2, "{:?}", world.transcript());
+    world.store_calls = None;
+    world.pass(22);
+    assert!(world.outcomes.contains_key(&step), "it waits for the store too");
+}
+
+#[test]
+fn a_stage_that_has_failed_leaves_the_next_no_patience() {
+    let mut world = World::new();
+    let budget = world.session.open_budget(world.now);
+    world.frozen = vec!["a", "b", "c"];
+    for seconds in [26, 1] {
+        let call = world.call(Request::Variables);
+        world.session.charge_to(world.now, budget, call);
+        world.pass(seconds);
+        assert!(matches!(world.outcomes.get(&call), Some(Err(Error::Unavailable(_)))));
+    }
+}
+
+#[test]
 fn a_readers_own_pause_is_not_charged_to_its_next_attempt() {
     let mut world = World::new();
     let pin = world.call(Request::Pin);

@@ -138,7 +138,7 @@ impl Coordinator {
             Progress { now: self.cx.now, cluster: Some(cluster.into()), ..Progress::default() }
         });
         if self.durability.holds_request(&self.cx, connection) {
-            progress.work = Work::Store(None);
+            (progress.work, progress.store_calls) = (Work::Store(None), None);
         }
         Reply::Progress(progress)
     }

@@ -12,7 +12,8 @@ use super::client::Binding;
 use crate::Coordinator;
 use crate::io::{ConnectionId, Effect};
 
-/// A client is dropped if it says nothing for this long while an agent keeps an answer for it.
+/// A client is dropped if it says nothing for this long while an agent keeps rows for it. It can read those again. But a step
+/// cannot be run again, so fetches are kept for as long as the connection lasts.
 const COLLECTOR_SILENCE: Duration = Duration::from_secs(30);
 
 impl Coordinator {
@@ -56,6 +57,7 @@ impl Coordinator {
     pub(crate) fn review_parcels(&mut self) {
         let is_silent = |connection: &ConnectionId| {
             self.clients.get(connection).is_some_and(|it| self.cx.now - it.heard_at >= COLLECTOR_SILENCE)
+                && self.cx.parcels.uncollected_fetches_of(*connection) == 0
         };
         let silent: BTreeSet<_> = self.cx.parcels.collectors().filter(is_silent).collect();
         silent.into_iter().for_each(|connection| self.hang_up(connection));

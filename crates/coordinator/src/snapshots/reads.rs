@@ -174,7 +174,7 @@ impl Snapshots {
     ) -> Result<(), Error> {
         let snapshot =
             self.reads.snapshots.get_mut(&snapshot).filter(|held| held.connection == caller.connection);
-        let snapshot = snapshot.ok_or_else(snapshot_gone)?;
+        let snapshot = snapshot.ok_or_else(Error::snapshot_gone)?;
         snapshot.used_at = cx.now;
         let found =
             cx.metadata(self.id).variable(name).filter(|(id, _)| snapshot.cut.versions.contains_key(id));
@@ -254,8 +254,9 @@ impl Snapshots {
             let declaration = entry.declaration.clone();
             let chore_batch = read.chore_batch.unwrap_or_else(|| {
                 read.log_position = cx.out.position();
-                let shard_chores =
-                    read.shard_chores(&declaration.variable.sharding(), cx.settings.inline_bytes);
+                // No parcel is empty, however many ids its rows have.
+                let is_large = read.bytes > cx.settings.inline_bytes as u64 && declaration.row_bytes() > 0;
+                let shard_chores = read.shard_chores(&declaration.variable.sharding(), is_large);
                 self.chore_batches.start(cx, self.id, shard_chores, Patience::new(cx.now))
             });
             read.chore_batch = Some(chore_batch);
@@ -312,7 +313,7 @@ impl Snapshots {
             read.chore_batch.take().inspect(|&chore_batch| self.chore_batches.cancel(cx, chore_batch));
             let goes_on = Arc::make_mut(&mut read.cut).follow(variable, old, new);
             if !goes_on {
-                cx.out.refuse(read.caller, snapshot_gone());
+                cx.out.refuse(read.caller, Error::snapshot_gone());
             }
             goes_on
         });
@@ -328,7 +329,11 @@ impl Snapshots {
             if !is_loss && Arc::make_mut(&mut read.cut).renew(cx.metadata(self.id), present.to_vec()) {
                 self.reads.under_way.push(Read { chore_batch: None, ..read });
             } else {
-                voided.push(Voided { session: read.session, caller: read.caller, error: snapshot_gone() });
+                voided.push(Voided {
+                    session: read.session,
+                    caller: read.caller,
+                    error: Error::snapshot_gone(),
+                });
             }
         }
         voided
@@ -336,8 +341,8 @@ impl Snapshots {
 }
 
 impl Read {
-    fn shard_chores(&self, sharding: &Sharding, inline_bytes: usize) -> Vec<ShardChore> {
-        let chore = if self.bytes > inline_bytes as u64 { Chore::Deposit } else { Chore::Read };
+    fn shard_chores(&self, sharding: &Sharding, is_large: bool) -> Vec<ShardChore> {
+        let chore = if is_large { Chore::Deposit } else { Chore::Read };
         let shard_chore = |(index, rows)| {
             let shard = ShardId { variable: self.variable, index };
             ShardChore { shard, version: self.cut.version_of(shard), chore: Some(chore(rows)), output: None }
@@ -366,10 +371,6 @@ impl Read {
             }
         }
     }
-}
-
-fn snapshot_gone() -> Error {
-    Error::Unavailable("the snapshot is no longer pinned".into())
 }
 
 /// How many rows are asked for, if they all exist.

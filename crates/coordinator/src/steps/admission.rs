@@ -56,7 +56,9 @@ impl Steps {
             (Some(_), _) if may_have_run => Err(Error::OutcomeUnknown(step.request.key.to_string())),
             (_, Err(lost)) => Err(lost),
             _ if is_doomed => self.answer_rejected(cx, &step, Error::Unavailable(STREAK_IS_BROKEN.into())),
-            _ if cancel == Some((session, caller.call)) => self.answer_rejected(cx, &step, Error::Cancelled),
+            _ if cancel.is_some_and(|(by, at)| by == session && caller.call < at) => {
+                self.answer_rejected(cx, &step, Error::Cancelled)
+            }
             _ if self.take_withdrawal(session, step.key) || may_precede_cancel => {
                 self.break_streak(cx, session, caller.call, step.streak);
                 let why = "another session of the run has cancelled this key; submit it again to run it";
@@ -228,6 +230,7 @@ impl Steps {
             restart_costs,
             retry: None,
             oversize: Default::default(),
+            has_given_way: false,
         })
     }
 

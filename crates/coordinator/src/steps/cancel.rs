@@ -12,17 +12,17 @@ use crate::context::Context;
 const WITHDRAWN_KEPT: usize = 1024;
 
 impl Steps {
-    /// Drops a step if it is queued or running. One that has had its outcome keeps it.
+    /// Drops the step of a `call`, for a later one, if it is queued or running. One that has had its outcome keeps it.
     ///
     /// Rule: "not applied" is said only once the attempt can no longer commit. This leader never commits an aborted slot, and
     /// the next begins a new epoch. The log has the cancel, since any client whose reply is lost sends its step again.
-    pub fn cancel(&mut self, cx: &mut Context, id: SessionId, call: CallId) {
+    pub fn cancel(&mut self, cx: &mut Context, id: SessionId, call: CallId, cancel: CallId) {
         let is_it = |pending: &PendingRequest| {
             pending.session == id && pending.caller.call == call && pending.step().is_some()
         };
         let Some(pending) = self.take_back(cx, is_it) else { return };
         let step = pending.step().expect("it was a step");
-        self.record_for_sessions(cx, SessionsEdit::Cancelled(step.key.hashed(), id, call));
+        self.record_for_sessions(cx, SessionsEdit::Cancelled(step.key.hashed(), id, cancel));
         self.cancel_duplicates(cx, step);
         self.withdraw(id, step.key);
         cx.out.reply(pending.caller, self.answer_rejected(cx, step, Error::Cancelled));

@@ -160,7 +160,7 @@ impl Steps {
         cx.out.reply_after_log(pending.caller, Err(Error::StepFailed(error)));
     }
 
-    fn reserve_number(&mut self, cx: &mut Context, at: usize) {
+    pub(super) fn reserve_number(&mut self, cx: &mut Context, at: usize) {
         let Slot { pending, attempt: Some(attempt) } = &mut self.order.slots[at] else {
             unreachable!("it is a reader")
         };

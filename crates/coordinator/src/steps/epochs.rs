@@ -110,14 +110,19 @@ impl Steps {
                     pending.patience = Patience::new(cx.now);
                 }
             }
-            match self.sessions.get_mut(&pending.session) {
-                Some(session) if session.connection == pending.caller.connection => {
-                    self.turns.retain(|&session| session != pending.session);
-                    self.turns.push_front(pending.session);
-                    session.queue.push_front(pending);
-                }
-                _ => self.stop_counting(&pending),
+            self.put_back(pending);
+        }
+    }
+
+    /// Puts a request at the front of its queue, unless its connection has closed.
+    pub(super) fn put_back(&mut self, pending: PendingRequest) {
+        match self.sessions.get_mut(&pending.session) {
+            Some(session) if session.connection == pending.caller.connection => {
+                self.turns.retain(|&session| session != pending.session);
+                self.turns.push_front(pending.session);
+                session.queue.push_front(pending);
             }
+            _ => self.stop_counting(&pending),
         }
     }
 

@@ -6,7 +6,7 @@
 //!
 //! `cancel` takes one step back, and the end of an epoch takes back all that are running (`epochs`). `aborted_slots` clears away
 //! the attempts of failed and cancelled steps, `crashes` finds the steps that kill their tasks, `shortages` runs alone those
-//! that were refused memory, and `stalls` says which machines the steps are waiting for.
+//! that were refused memory, `readers` keeps those that write nothing out of others' way, and `stalls` says which machines the steps are waiting for.
 
 mod aborted_slots;
 mod admission;
@@ -20,6 +20,7 @@ mod keys;
 mod loops;
 mod order;
 mod parcels;
+mod readers;
 mod requests;
 mod restart_costs;
 mod sequencer;

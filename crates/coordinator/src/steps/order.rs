@@ -8,6 +8,8 @@
 //! A step that writes nothing may be overtaken even by writers of what it reads. It must then come before them, so it
 //! is given a *reserved number*, which is set aside at once and filled if it succeeds. Shards keep its versions pinned
 //! meanwhile. If the epoch ends first the number is never used, and the step runs again with a later one.
+//!
+//! A reader cannot be given one while a step whose writes it reads has none: see `readers`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -80,6 +82,8 @@ pub struct Attempt {
     pub parcel: Option<FetchParcel>,
     /// The number set aside for it, if it only reads and a writer has overtaken it.
     pub reserved_number: Option<StepNumber>,
+    /// If it was launched ahead of the running writers, the pins that keep the versions which it reads.
+    pub pins: Vec<Ticket>,
     /// Whether it was refused memory or uses a dropped variable, and its step only waits for the next epoch.
     pub is_withdrawn: bool,
 }
@@ -167,7 +171,7 @@ impl Order {
     }
 
     /// The versions that a step must read: each variable's, and those of the shards that differ from it. Later steps will
-    /// read what this one writes.
+    /// read what this one writes. A reader that `goes_ahead` sees no running step's writes.
     ///
     /// Rule: a read names the version it needs.
     pub fn take_versions(
@@ -175,10 +179,12 @@ impl Order {
         state: &WorkspaceState,
         route: &Route,
         written: Version,
+        goes_ahead: bool,
     ) -> (Vec<Version>, Vec<(ShardRef, Version)>) {
         let (mut versions, mut differing) = (Vec::new(), Vec::new());
         for (id, variable) in route.variables.iter().zip((0..).map(VariableRef)) {
-            let (version, of_shards) = latest(&self.tentative, state, id);
+            let (version, of_shards) =
+                if goes_ahead { committed(state, id) } else { latest(&self.tentative, state, id) };
             versions.push(version);
             for (index, &own) in (0..).zip(of_shards.as_of(version).unwrap_or_default()) {
                 if own != version && route.uses_shard(ShardId { variable: *id, index }) {
@@ -220,7 +226,8 @@ impl Order {
     pub fn doomed_slots(&self) -> Vec<bool> {
         let (mut written, mut sessions) = (FxHashSet::default(), FxHashSet::default());
         let is_doomed = |Slot { pending, attempt }: &Slot| {
-            let mut used = attempt.iter().flat_map(|attempt| &attempt.route.variables);
+            let follower = attempt.iter().filter(|attempt| attempt.reserved_number.is_none());
+            let mut used = follower.flat_map(|attempt| &attempt.route.variables);
             if !pending.is_aborted_slot() {
                 if !sessions.contains(&pending.session) && !used.any(|variable| written.contains(variable)) {
                     return false;
@@ -251,15 +258,19 @@ impl Order {
 
     /// The steps that can still commit in this epoch, because they follow no aborted slot or withdrawn attempt.
     pub fn viable_slots(&self) -> impl Iterator<Item = &Slot> {
+        self.slots_clear_of(|slot| slot.pending.is_aborted_slot() || slot.is_withdrawn())
+    }
+
+    /// The slots that could be settled even if all such ones stayed where they are.
+    pub fn slots_clear_of(&self, is_stuck: impl Fn(&Slot) -> bool) -> impl Iterator<Item = &Slot> {
         let mut ahead = Ahead::default();
         let slots = self.slots.iter().enumerate().filter(move |&(at, slot)| {
-            let is_clear = slot.attempt.as_ref().is_none_or(|attempt| ahead.allows(&attempt.route));
-            let is_dead = slot.pending.is_aborted_slot() || slot.is_withdrawn();
-            let is_viable = is_clear && !is_dead && !ahead.sessions.contains(&slot.pending.session);
-            if !is_viable {
+            let is_clear = ahead.allows(slot);
+            let can_go = is_clear && !is_stuck(slot) && !ahead.sessions.contains(&slot.pending.session);
+            if !can_go {
                 ahead.add(at, slot, is_clear);
             }
-            is_viable
+            can_go
         });
         slots.map(|(_, slot)| slot)
     }
@@ -293,7 +304,8 @@ impl Order {
             self.recorded.iter().map(|&(_, ticket, _)| ticket).filter(|&ticket| ticket < self.durable);
         // Rule: a reader that has been overtaken still reads the versions that it was launched with.
         let seated = self.slots.iter().filter(|slot| slot.is_out_of_the_way());
-        let seated = seated.filter_map(|slot| Some(slot.attempt.as_ref()?.key.ticket));
+        let seated = seated.filter_map(|slot| slot.attempt.as_ref());
+        let seated = seated.flat_map(|attempt| attempt.pins.iter().copied().chain([attempt.key.ticket]));
         let mut pins: Vec<_> = pins.chain(seated).collect();
         pins.sort_unstable();
         pins.dedup();
@@ -343,13 +355,45 @@ impl Order {
             .rposition(|slot| slot.pending.session != first.pending.session && is_over(slot))?;
         let mut ahead = Ahead::default();
         for (at, slot) in self.slots.range(..=last).enumerate() {
-            let is_clear = slot.attempt.as_ref().is_none_or(|attempt| ahead.allows(&attempt.route));
+            let is_clear = ahead.allows(slot);
             if is_clear && is_over(slot) && !ahead.sessions.contains(&slot.pending.session) {
                 return Some(Due { at, readers: self.readers_before(slot, ahead.readers) });
             }
             ahead.add(at, slot, is_clear);
         }
         None
+    }
+
+    /// The readers for which alone a staged step of another session is waiting, because they cannot be given numbers yet.
+    pub fn readers_in_the_way(&self) -> Vec<usize> {
+        let (mut ahead, mut readers) = (Ahead::default(), Vec::new());
+        for (at, slot @ Slot { pending, attempt }) in self.slots.iter().enumerate() {
+            let is_clear = ahead.allows(slot);
+            let is_live = !pending.is_aborted_slot() && !slot.is_withdrawn();
+            if let Some(Attempt { route, outcome, reserved_number: None, .. }) =
+                attempt.as_ref().filter(|_| is_live)
+            {
+                if route.writes.is_empty() && (!is_clear || ahead.unnumbered.contains(&pending.session)) {
+                    readers.push(at);
+                    ahead.sessions.insert(pending.session);
+                    ahead.unnumbered.insert(pending.session);
+                    continue;
+                }
+                if is_clear && matches!(outcome, Some(Ok(_))) && !ahead.sessions.contains(&pending.session) {
+                    let in_the_way = self.readers_before(slot, readers.clone());
+                    if !in_the_way.is_empty() {
+                        return in_the_way;
+                    }
+                }
+            }
+            ahead.add(at, slot, is_clear);
+        }
+        Vec::new()
+    }
+
+    /// Whether a running step writes any of these variables.
+    pub fn is_writing_any(&self, variables: &[VariableId]) -> bool {
+        self.attempts().any(|attempt| variables.iter().any(|variable| attempt.route.writes_to(variable)))
     }
 
     /// Those of `readers` that read what the slot writes, and any before them in their sessions.
@@ -372,10 +416,12 @@ impl Order {
 
 /// The versions that the last step to write a variable leaves, whether it is running or has committed.
 fn latest(tentative: &Tentative, state: &WorkspaceState, id: &VariableId) -> (Version, ShardVersions) {
-    tentative.get(id).cloned().unwrap_or_else(|| {
-        let committed = &state.metadata.catalog[id];
-        (committed.version, committed.shard_versions.clone())
-    })
+    tentative.get(id).cloned().unwrap_or_else(|| committed(state, id))
+}
+
+fn committed(state: &WorkspaceState, id: &VariableId) -> (Version, ShardVersions) {
+    let entry = &state.metadata.catalog[id];
+    (entry.version, entry.shard_versions.clone())
 }
 
 /// Has later steps read what an attempt writes. One that is withdrawn may write a variable that has been dropped.
@@ -403,7 +449,7 @@ impl Slot {
     }
 
     /// Whether it is a reader that needs no number before a writer takes one: it has a reserved number, or will never commit.
-    fn is_out_of_the_way(&self) -> bool {
+    pub fn is_out_of_the_way(&self) -> bool {
         let attempt = self.attempt.as_ref();
         attempt.is_some_and(|attempt| {
             attempt.reserved_number.is_some()
@@ -414,7 +460,8 @@ impl Slot {
 
 impl Ahead {
     /// Rule: a step overtakes another only if neither writes what the other uses.
-    fn allows(&self, route: &Route) -> bool {
+    fn allows(&self, slot: &Slot) -> bool {
+        let Some(Attempt { route, reserved_number: None, .. }) = &slot.attempt else { return true };
         !route.variables.iter().any(|variable| self.written.contains(variable))
             && !route.writes.iter().any(|variable| self.used.contains(variable))
     }

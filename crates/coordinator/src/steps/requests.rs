@@ -65,6 +65,8 @@ pub struct SubmittedStep {
     /// It has one once it has been refused memory.
     pub retry: Option<Retry>,
     pub oversize: Oversize,
+    /// Whether it only reads, and has been taken back for being in a writer's way.
+    pub has_given_way: bool,
 }
 
 /// A request other than a step, whose place in the order has come.

@@ -189,6 +189,10 @@ impl Steps {
         if !self.has_memory(cx, id, route, plans) || self.may_be_ruled_out(self.front_step(id)) {
             return Err(Turn::Passed);
         }
+        let has_given_way = self.front_step(id).has_given_way && route.writes.is_empty();
+        if has_given_way && !self.is_out_of_the_way(id) {
+            return Err(Turn::Passed);
+        }
         let outranked = cx.precedence.outranked(cx.priority(self.id), route.footprint());
         if outranked.is_some()
             && (self.order.running_of(id) > 0
@@ -203,11 +207,15 @@ impl Steps {
             cx.isolated.insert(self.id, route.tasks().collect());
         }
         let pending = self.next_of(id);
-        let (attempt, has_predecessor) =
-            self.launch(cx, pending.step().expect("it was a step"), route.clone(), snapshots, trace);
+        let goes_ahead = has_given_way && self.order.is_writing_any(&route.variables);
+        let step = pending.step().expect("it was a step");
+        let (attempt, has_predecessor) = self.launch(cx, step, route.clone(), goes_ahead, snapshots, trace);
         outranked.inspect(|&width| cx.precedence.note_launched(attempt.key, width, cx.now));
         self.crashes.note_launch(key);
         self.order.push(Slot { pending, attempt: Some(attempt) });
+        if goes_ahead {
+            self.reserve_number(cx, self.order.slots.len() - 1);
+        }
         Ok(has_predecessor)
     }
 
@@ -294,12 +302,14 @@ impl Steps {
         cx: &mut Context,
         step: &SubmittedStep,
         route: Arc<Route>,
+        goes_ahead: bool,
         snapshots: &Snapshots,
         trace: impl FnOnce(StepKey, &Step) -> Option<TraceId>,
     ) -> (Attempt, bool) {
         let state = cx.state(self.id);
         let key = StepKey { workspace: self.id, epoch: state.epoch, ticket: self.order.take_ticket(state) };
-        let (versions, shard_versions) = self.order.take_versions(state, &route, key.version());
+        let (versions, shard_versions) = self.order.take_versions(state, &route, key.version(), goes_ahead);
+        let pins = if goes_ahead { self.order.pins_of_present(state) } else { Vec::new() };
         let is_written = |variable: &_| route.writes_to(variable);
         let predecessors =
             self.order.successions.extend(key, route.plan, &route.variables, &versions, is_written);
@@ -319,6 +329,7 @@ impl Steps {
         cx.command_at_once(route.root, Command::Launch(launch, step.fed(cx)));
         let (outcome, parcel, reserved_number, is_withdrawn) = Default::default();
         let launched = cx.now;
-        (Attempt { key, route, launched, outcome, parcel, reserved_number, is_withdrawn }, has_predecessor)
+        let attempt = Attempt { key, route, launched, outcome, parcel, reserved_number, pins, is_withdrawn };
+        (attempt, has_predecessor)
     }
 }

@@ -294,18 +294,28 @@ impl Steps {
         session: SessionId,
         caller: Caller,
     ) -> Result<Option<Generation>, Error> {
-        let trace = cx.state(self.id).sessions.get(session);
-        if let Some((_, generation)) =
-            trace.and_then(|trace| trace.did).filter(|(call, _)| *call == caller.call)
-        {
-            return Ok(Some(generation));
+        let earlier = self.earlier_effect(cx, session, caller);
+        if !matches!(earlier, Ok(Some(_))) {
+            self.check_losses(cx, session)?;
         }
-        let is_passed = trace.is_some_and(|trace| trace.has_passed(caller.call));
-        self.check_losses(cx, session)?;
-        if is_passed {
-            return Err(Error::Unavailable("later requests have gone ahead of this one".into()));
+        earlier
+    }
+
+    /// The same for a request that no loss stands in the way of.
+    pub fn earlier_effect(
+        &self,
+        cx: &Context,
+        session: SessionId,
+        caller: Caller,
+    ) -> Result<Option<Generation>, Error> {
+        let Some(trace) = cx.state(self.id).sessions.get(session) else { return Ok(None) };
+        match trace.did {
+            Some((call, generation)) if call == caller.call => Ok(Some(generation)),
+            _ if trace.has_passed(caller.call) => {
+                Err(Error::Unavailable("later requests have gone ahead of this one".into()))
+            }
+            _ => Ok(None),
         }
-        Ok(None)
     }
 
     pub fn check_owner(&self, cx: &Context, session: SessionId) -> Result<(), Error> {

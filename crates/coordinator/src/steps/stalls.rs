@@ -41,7 +41,7 @@ const MOST_CHECKED: usize = 1024;
 struct StalledAttempt<'a> {
     session: SessionId,
     route: &'a Route,
-    /// Whether other sessions' steps that conflict with it must wait. They overtake one that only reads, unless it is waiting too.
+    /// Whether other sessions' steps that conflict with it must wait. One that only reads is overtaken, or gives way.
     holds_others: bool,
     since: Duration,
     why: String,
@@ -119,15 +119,15 @@ impl Steps {
         let (mut stalls, mut ahead) = (Vec::new(), Vec::<StalledAttempt>::new());
         for Slot { pending, attempt } in self.order.slots.iter().filter(|slot| slot.pending.step().is_some())
         {
-            let Some(Attempt { route, launched, outcome, .. }) = attempt else { continue };
+            let Some(Attempt { route, launched, outcome, reserved_number, .. }) = attempt else { continue };
             let own = match outcome {
                 Some(Err(failure)) if failure.is_transient => Some((*launched, failure.message.clone())),
                 _ => route.silence(cx),
             };
             let followed = ahead.iter().find(|it| it.holds_others && route.conflicts_with(it.route));
+            let followed = followed.filter(|_| reserved_number.is_none());
             let of_session = ahead.iter().rfind(|it| it.session == pending.session);
-            let holds_others =
-                !route.writes.is_empty() || followed.or(of_session).is_some_and(|it| it.holds_others);
+            let holds_others = !route.writes.is_empty();
             let cause = |it: &StalledAttempt| (it.since, it.why.clone());
             // What it is charged for following its own session's steps is on the account already.
             let is_listed = own.is_some() || followed.is_some();
@@ -158,6 +158,16 @@ impl Steps {
             }
         }
         barriers
+    }
+
+    /// The connections whose next call to end is a running step that reads no upload, and follows no barrier and no step that does.
+    pub fn connections_free_of_store(&self) -> BTreeSet<ConnectionId> {
+        let may_need_store = |slot: &Slot| match (slot.pending.step(), &slot.attempt) {
+            (Some(step), Some(attempt)) => step.compiled.reads_upload && attempt.outcome.is_none(),
+            _ => slot.pending.barrier().is_some(),
+        };
+        let free = self.order.slots_clear_of(may_need_store).filter(|slot| slot.pending.step().is_some());
+        free.map(|slot| slot.pending.caller.connection).collect()
     }
 
     /// Whether any call is waiting for its turn, in a queue or in the order.

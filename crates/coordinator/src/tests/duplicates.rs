@@ -54,6 +54,20 @@ fn a_cancel_takes_back_every_attempt_at_its_request() {
 }
 
 #[test]
+fn a_cancel_holds_for_its_sessions_earlier_calls_that_are_sent_again_and_for_no_later_one() {
+    let (mut world, mut client, _) = pair();
+    let calls = ["a", "a"].map(|key| world.submit(&mut client, key));
+    world.call(&mut client, Request::Cancel(calls[0])).unwrap();
+    world.launches = None;
+    world.reconnect(&mut client);
+    for call in calls {
+        world.send_as(&client, call, step("a", 1, 0));
+        assert_eq!(world.wait(&client, call), Err(Error::Cancelled));
+    }
+    assert_eq!(world.run(&mut client, "a"), Ok(1));
+}
+
+#[test]
 fn an_attempt_fails_only_at_its_own_place_in_its_own_session() {
     let (mut world, mut crashed, mut heir) = pair();
     let failed = world.submit(&mut crashed, "b");

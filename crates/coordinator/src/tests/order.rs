@@ -212,6 +212,24 @@ fn a_workspace_is_open_only_to_its_owner_and_those_named() {
 }
 
 #[test]
+fn a_share_that_is_sent_again_lets_no_one_back_in() {
+    let mut world = World::new();
+    let [mut one, mut two] = ["a", "b"].map(|run| world.stranger(run, Some("ada")));
+    let mut bob = world.stranger("c", Some("bob"));
+    bob.open.owner = Some("ada".into());
+    world.reconnect(&mut one);
+    world.reconnect(&mut two);
+    let share = Request::Share(vec!["bob".into()]);
+    let call = world.send(&mut one, share.clone());
+    world.wait(&one, call).unwrap();
+    world.call(&mut two, Request::Share(Vec::new())).unwrap();
+    world.reconnect(&mut one);
+    world.send_as(&one, call, share);
+    assert_eq!(world.wait(&one, call), Ok(Reply::Done));
+    assert!(matches!(world.open(&mut bob), Err(Error::Denied(_))));
+}
+
+#[test]
 fn feeds_that_would_leave_no_room_for_their_launch_are_refused() {
     // Its pages are never touched, and so take no memory.
     let feed = Tensor::private(DType::Bool, &[(1 << 30) - 64]).unwrap();

@@ -84,16 +84,22 @@ fn a_snapshot_of_some_rows_pins_only_their_shards() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: paused_program_loses_its_snapshot")]
-fn a_client_that_pauses_for_minutes_in_a_read_is_not_told_of_an_outage() {
+fn a_client_that_pauses_for_minutes_in_a_read_is_told_to_start_again() {
     let (mut world, mut client) = started();
     let pin = Request::PinRows(vec![("v".into(), 0..2)]);
     let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut client, pin) else { panic!() };
     let read = Request::Read(snapshot, "v".into(), Rows::Range(0..2));
     world.call(&mut client, read.clone()).unwrap();
     world.pass(seconds(125));
-    let answer = world.call(&mut client, read);
-    assert!(!matches!(answer, Err(Error::Unavailable(_))), "known issue: paused_program_loses_its_snapshot");
+    assert_eq!(world.call(&mut client, read), Err(Error::snapshot_gone()));
+}
+
+#[test]
+fn a_paused_clients_fetches_are_kept_for_as_long_as_its_connection() {
+    let (mut world, mut client) = started();
+    let (_, purpose) = stage_with_parcel(&mut world, &mut client);
+    world.pass(seconds(125));
+    assert!(world.coordinator.cx.parcels.has(purpose));
 }
 
 #[test]

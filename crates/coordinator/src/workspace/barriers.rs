@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use stepwise_ledger::catalog::{Declaration, Entry};
 use stepwise_ledger::change::{Edit, SessionEdit};
 use stepwise_ledger::workspace::Metadata;
-use stepwise_protocol::client::{Error, Reply, Request, SessionId};
+use stepwise_protocol::client::{Error, HISTORY_PAGE, Reply, Request, SessionId};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::keeps::{Keep, Provenance};
 use stepwise_protocol::{Generation, StepNumber, VariableId};
@@ -19,8 +19,6 @@ use crate::snapshots::places::{self, Placing};
 use crate::snapshots::{Purpose, SaveRequest, describe_variables, keeps};
 use crate::steps::Barrier;
 
-/// The most committed steps that one answer to a request for history lists.
-const HISTORY_PAGE: usize = 16_384;
 /// The most users that a workspace may be shared with.
 const USERS_SHARED_WITH: usize = 4096;
 /// A step in an answer counts as a unit of work for each so many bytes of its key.
@@ -387,6 +385,15 @@ impl Workspace {
     /// The store hears first, so that recovery from it lets no one back in.
     fn share(&mut self, cx: &mut Context, session: SessionId, caller: Caller, users: Vec<String>) -> Outcome {
         self.steps.check_owner(cx, session)?;
+        if self.steps.earlier_effect(cx, session, caller)?.is_none() {
+            self.set_users(cx, users)?;
+            cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
+        }
+        self.durability.reply_when_published(cx, caller, Reply::Done);
+        Ok(None)
+    }
+
+    fn set_users(&mut self, cx: &mut Context, users: Vec<String>) -> Result<(), Error> {
         if users.len() > USERS_SHARED_WITH || users.iter().any(|user| user.len() > USER_NAME_BYTES) {
             return Err(Error::Invalid("there are too many users, or a name is too long".into()));
         }
@@ -404,8 +411,7 @@ impl Workspace {
             self.withdraw_work(cx, |_, user| removed.contains(user));
             self.snapshots.withdraw_inherited_save(cx, &mut self.durability);
         }
-        self.durability.reply_when_published(cx, caller, Reply::Done);
-        Ok(None)
+        Ok(())
     }
 
     /// Rule: from the moment that a user's access ends, nothing that the user has asked for is run or answered.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_protocol::client::{AbsentRows, ArrivingSteps, CallId, Progress, SessionId};
+use stepwise_protocol::client::{AbsentRows, ArrivingSteps, CallId, Progress, SessionId, Work};
 use stepwise_protocol::deadline::{Cause, Scope};
 use stepwise_protocol::timing::{PROMISED_BOUND, UNNOTICED};
 
@@ -31,7 +31,9 @@ impl Workspace {
     /// Tells a client what its calls are waiting for.
     pub fn progress(&self, cx: &Context, connection: ConnectionId) -> Progress {
         let stalls = self.accounts.report(connection);
-        Progress { work: self.work_of(cx, connection), stalls, now: cx.now, ..Progress::default() }
+        let work = self.work_of(cx, connection);
+        let store_calls = matches!(work, Work::Store(_)).then(|| self.store_calls_of(connection)).flatten();
+        Progress { work, stalls, now: cx.now, store_calls, ..Progress::default() }
     }
 
     /// Notes why some calls cannot go on yet. Large loads are left to `store_waits`, which sees how far they get.

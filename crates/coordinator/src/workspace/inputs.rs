@@ -80,7 +80,7 @@ impl Workspace {
                 self.steps.submit(cx, budget, session, caller, submit, compiled);
             }
             Request::Cancel(call) => {
-                self.steps.cancel(cx, session, call);
+                self.steps.cancel(cx, session, call, caller.call);
                 // It follows the step's own answer, or the client might send the step again and not the cancel.
                 cx.out.reply(caller, Ok(Reply::Done));
             }

@@ -112,6 +112,15 @@ impl Workspace {
         Work::Store(age.into_iter().chain(self.store_waits.history_age(connection, cx.now)).min())
     }
 
+    /// A connection's calls that wait for the store, if all its others are behind a step that is running and does not.
+    ///
+    /// Rule: a call is charged only for what it waits for itself.
+    pub(super) fn store_calls_of(&self, connection: ConnectionId) -> Option<Box<[CallId]>> {
+        let own = self.store_waits.waits.range((connection, None)..).take_while(|(it, _)| it.0 == connection);
+        let calls = own.filter_map(|(&(_, call), _)| call);
+        self.steps.connections_free_of_store().contains(&connection).then(|| calls.collect())
+    }
+
     /// The most work that any wait for the store could be for: all the variables, and those that are being made.
     fn store_work_bytes(&self, cx: &Context) -> u64 {
         let (metadata, incoming) = (cx.metadata(self.id), self.plans.first_values());
@@ -120,8 +129,8 @@ impl Workspace {
         (metadata.bytes() + overhead).saturating_add(incoming.bytes_under_way())
     }
 
-    /// A session with no running step may be waiting for shards to load or first values to be written. Any session may be
-    /// waiting behind a step that reads an upload, or a drop that saves hold up.
+    /// A session with no running step may be waiting for shards to load or first values to be written. Any session that is not
+    /// seen to be free of them may be waiting behind a step that reads an upload, or a drop that saves hold up.
     pub(super) fn note_store_waits(&mut self, cx: &Context) {
         let is_preparing = self.shards.has_unfinished_loads()
             || self.snapshots.is_checking()
@@ -129,8 +138,11 @@ impl Workspace {
         let holds_all = self.steps.is_reading_upload()
             || self.snapshots.has_awaited_saves() && self.is_drop_due(cx, true);
         let sessions = (holds_all || is_preparing).then(|| self.steps.connections()).into_iter().flatten();
+        let free = if holds_all { self.steps.connections_free_of_store() } else { Default::default() };
         let held = sessions
-            .filter(|&(_, is_running)| holds_all || !is_running)
+            .filter(
+                |(connection, is_running)| if holds_all { !free.contains(connection) } else { !is_running },
+            )
             .map(|(connection, _)| (connection, None));
         let callers = self
             .snapshots

@@ -132,6 +132,9 @@ impl Workspace {
         while self.dropped_by.is_none() {
             self.drop_unwanted_variables(cx);
             let Some(due) = self.steps.next_due(|request| self.can_perform(cx, request)) else {
+                if self.steps.take_back_readers(cx) {
+                    continue;
+                }
                 let Some((abort, machines)) = self.steps.abort_attempts(cx) else { break };
                 self.shards.announce_abort(cx, &abort, machines);
                 self.plans.check_readiness_again();

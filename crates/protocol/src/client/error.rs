@@ -67,6 +67,13 @@ pub enum Error {
     WorkspaceIsGone(String),
 }
 
+impl Error {
+    /// The answer to a read whose snapshot has gone, on which its client starts again. Clients go by its text.
+    pub fn snapshot_gone() -> Self {
+        Self::Unavailable("the snapshot is no longer pinned".into())
+    }
+}
+
 impl From<Exceeded> for Error {
     fn from(exceeded: Exceeded) -> Self {
         match exceeded.limit {

@@ -23,6 +23,9 @@ pub struct Progress {
     /// Only a connection that has no session is told this.
     #[serde(default)]
     pub cluster: Option<Box<ClusterIdentity>>,
+    /// If it is given, only these calls wait for the store. The others wait for a step that is running, and does not.
+    #[serde(default)]
+    pub store_calls: Option<Box<[CallId]>>,
 }
 
 /// What tells a leader's cluster from another.

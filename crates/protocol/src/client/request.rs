@@ -19,6 +19,8 @@ use crate::{Generation, Rows, StepNumber};
 
 /// The most parcels that a client says it has collected in one request.
 pub const MOST_COLLECTED: usize = 1024;
+/// How many steps a page of history lists, unless it is the last. Clients go by that, so it is part of the protocol.
+pub const HISTORY_PAGE: usize = 16_384;
 
 /// From a client to the leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,7 +71,7 @@ pub enum Request {
     EndRun,
     /// Sets the users, besides its owner, who may open the workspace.
     Share(Vec<String>),
-    /// The next page of committed steps after this one. Answered by [`Reply::History`](super::Reply::History); empty at the end.
+    /// The next page of committed steps after this one. Answered by [`Reply::History`](super::Reply::History), with at most [`HISTORY_PAGE`].
     History(StepNumber),
     /// Answered by [`Reply::Losses`](super::Reply::Losses).
     Losses,

@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 pub(crate) use self::outcome::exception;
 
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add("HISTORY_PAGE", stepwise_protocol::client::HISTORY_PAGE)?;
     module.add_class::<connection::Connection>()?;
     module.add_class::<feeds::Feeds>()?;
     module.add_class::<upload::UploadLink>()?;

@@ -69,7 +69,7 @@ pub(crate) fn exception(py: Python<'_>, mut error: Error) -> PyErr {
             Error::Invalid(_) | Error::WorkspaceIsGone(_) => errors.call_method1("InvalidRequest", (&text,)),
             Error::Cancelled => errors.call_method1("Cancelled", (&text,)),
             // Only a read gets this, and it starts again.
-            Error::NotLeader(_) => Err(PyConnectionResetError::new_err("the snapshot went with its leader")),
+            Error::NotLeader(_) => Err(PyConnectionResetError::new_err("the snapshot has gone")),
         }
     };
     build().map_or_else(|failure| failure, PyErr::from_value)

@@ -37,7 +37,7 @@ fn a_step_or_a_save_whose_shard_is_gone_fails_in_time_however_far_back_it_is() {
 }
 
 #[test]
-fn a_step_is_stalled_behind_a_reader_that_waits_for_a_stalled_step() {
+fn a_step_is_not_held_up_by_a_reader_that_waits_for_a_stalled_step() {
     let (mut world, mut near, mut far) = apart();
     let mut reader = client_of(&mut world, "w", None, reading(&["v", "far"]));
     world.submit(&mut far, "stalled");
@@ -45,12 +45,13 @@ fn a_step_is_stalled_behind_a_reader_that_waits_for_a_stalled_step() {
     world.submit(&mut reader, "reader");
     world.pass(seconds(1));
     let call = world.submit(&mut near, "behind");
-    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    let launches = world.take_launches();
     let before = world.stalled_for(&mut near, call);
     world.agents[1].is_overdue = true;
     world.pass(seconds(10));
-    assert_eq!(world.reply(&near, call), None);
-    assert!(world.stalled_for(&mut near, call) - before >= seconds(10));
+    assert_eq!(world.stalled_for(&mut near, call), before);
+    launches.iter().for_each(|launch| world.stage(launch));
+    assert!(world.wait(&near, call).is_ok());
 }
 
 #[test]

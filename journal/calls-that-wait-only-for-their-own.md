@@ -1,0 +1,29 @@
+# Calls that wait only for their own
+
+Several calls waited, or failed, for something that they did not need. Each decision below was reasoned from the code, and only the chosen option was built.
+
+## A reader between two writers
+
+A reader of `x` and `y` is launched behind a long writer of `x`. It can have no number until that has one, and a later writer of `y` must come after it.
+
+| Option | Why not |
+|---|---|
+| Keep a reader in its queue while a long writer runs | The writer may not be long yet. And beside a pipeline of long writers the reader would never run |
+| Take it back, and launch it again when that writer has ended | It starves in the same way, since the next writer has been launched by then |
+| Launch every reader on the committed versions | Each would cost a record, and every shard would keep old rows for it, even in a job with no long step |
+| **Take it back once, and then launch it on the committed versions** | Chosen. It has its number from that launch, so it is never in the way again |
+
+A reader behind its own session's long step must see that step's writes. It waits in its queue, where it holds back nobody.
+
+## A step beside a wait for the store
+
+A leader vouched for a whole connection or for none of it. Shortening the memory of a wait would have saved the step only from a save that the leader gave up in time.
+So the leader names the calls that wait for the store, whenever the session's others are all behind a running step that does not. Without such a step nothing has changed, and the burden of proof stays with the store.
+
+Giving a call up used to drop the link, which stops every running step. A named call now ends alone. It may still take effect, as its error says.
+
+## One place for `OutcomeUnknown`
+
+Three helpers and a `try` each turned errors into `OutcomeUnknown` for one call, and the calls that had none were wrong. Now a stage notes its change, and the call's budget does the rest (`_session/budgets.py`).
+
+Counting every request that may change something would have been simpler. But a `write` compiles a step first, so no `write` could then have said `Unavailable`. A compile therefore counts only where the caller knows that it made a variable.
