@@ -53,10 +53,6 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 
 ## The store's commands and exports
 
-Each was seen once, after the fixes to the store, and has no test.
+This was seen once, after the fixes to the store.
 
-- An export to a folder fails where `flock` gives `ENOLCK`, as on NFS with no lock daemon. That was modelled. `dd8ab6c7` took no lock.
-- `store clean` does not free a life that had lost both its identity and its fences.
-- `store clean` fails on the files of 0.2, with no way out, if the server refuses `If-Match` on DELETE.
-- A digest leaves out shapes, so seeded variables of two shapes have the same. `export` and `apply` compare shapes too, but a server that compares only digests does not.
 - With `STEPWISE_EVERY_REQUEST=1`, on an overloaded machine, 2 of the 17 cases of `tests/cluster/test_late_requests.py` failed and 14 passed. The run was stopped before it said which, so the cause is unknown.

@@ -6,10 +6,23 @@
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #ifdef NO_LINKS
 int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
     errno = EPERM;
+    return -1;
+}
+#endif
+
+#ifdef NO_LOCKS
+/* As on NFS with no lock daemon, where only a folder can be locked, and only against this machine. */
+int flock(int file, int operation) {
+    struct stat found;
+    if (!fstat(file, &found) && S_ISDIR(found.st_mode)) return syscall(SYS_flock, file, operation);
+    errno = ENOLCK;
     return -1;
 }
 #endif

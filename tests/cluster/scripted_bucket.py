@@ -56,6 +56,11 @@ class ScriptedBucket(ThreadingHTTPServer):
                 headers["If-None-Match"] or headers["If-Match"] not in (None, _tag(held))
             ):
                 return 412, b"", {}
+            if source := headers["x-amz-copy-source"]:
+                if (body := self.objects.get(unquote(source).partition("bucket/")[2])) is None:
+                    return 404, b"", {}
+                self.objects[key] = body
+                return 200, f"<CopyObjectResult><ETag>{_tag(body)}</ETag></CopyObjectResult>".encode(), {}
             if method == "PUT":
                 self.objects[key] = body
                 return 200, b"", {"ETag": _tag(body)}

@@ -38,9 +38,9 @@ def save(session, value, name=None):
     return session.save(keep=name)
 
 
-def save_alone(store, workspace, **values):
+def save_alone(store, workspace, data=None, **values):
     """Saves each value under its name, on a cluster that then stops."""
-    with sw.local(1, 1, store=store) as cluster, cluster.session(workspace) as session:
+    with sw.local(1, 1, store=store, data=data) as cluster, cluster.session(workspace) as session:
         for name, value in values.items():
             save(session, value, name)
 

@@ -33,6 +33,25 @@ def test_models_that_differ_only_in_first_values_are_told_apart(tmp_path):
     assert base.digest != delta.since_digest == other.digest
 
 
+def test_seeded_variables_of_two_shapes_have_two_digests(tmp_path):
+    def digest(rows):
+        with sw.local(1, 1) as cluster, cluster.session("w") as session:
+            session.read(sw.Graph().variable("t", (rows, 4), init=sw.init.normal(seed=1)))
+            return sw.serving.export(cluster.store, "w", tmp_path / str(rows), session.save()).digest
+
+    assert digest(8) != digest(9)
+
+
+def test_exports_and_deltas_need_no_lock_daemon(tmp_path):
+    save_alone(store := tmp_path / "store", "w", a=1, b=2)
+    with odd_system("NO_LOCKS"):
+        stepwise("export", "w", f"{tmp_path}/base/", "--store", store, "--checkpoint", "a")
+        stepwise("export", "w", f"{tmp_path}/delta/", "--store", store, "--since", "a")
+        stepwise("apply", tmp_path / "base", tmp_path / "delta")
+    sw.serving.export(store, "w", tmp_path / "whole")
+    assert files(tmp_path / "base") == files(tmp_path / "whole")
+
+
 def test_a_delta_applies_to_a_base_that_was_copied_back_over_later_ones(tmp_path):
     with sw.local(1, 1) as cluster, cluster.session("w") as session:
         save(session, 1, "a")

@@ -4,12 +4,12 @@ import itertools
 import shutil
 import signal
 import tarfile
+import threading
 from pathlib import Path
 
 import numpy as np
 import pytest
 import signals
-from known_issues import expect_fixed, known_issue
 from scripted_bucket import ScriptedBucket
 from store_commands import odd_system, only_value, outcome, save, save_alone, start, stepwise
 from test_backups import contents, start_stuck
@@ -61,6 +61,16 @@ def test_cleaning_spares_what_is_not_the_stores(tmp_path):
     stepwise("store", "put-back", tmp_path, "--store", tmp_path)
     stepwise("store", "clean", "--store", tmp_path)
     assert others < set(contents(tmp_path)) and not any(life in it.name for it in contents(tmp_path))
+
+
+def test_cleaning_frees_a_life_that_had_lost_its_identity_and_its_fences(tmp_path):
+    save_alone(store := tmp_path / "store", "w", a=1)
+    backup, life = shutil.copytree(store, tmp_path / "backup"), (store / "identity").read_text().split()[1]
+    shutil.rmtree(store / "fences")
+    (store / "identity").unlink()
+    stepwise("store", "put-back", backup, "--store", store)
+    stepwise("store", "clean", "--store", store)
+    assert not any(life in it.name for it in contents(store)) and value_in(store) == 1
 
 
 def test_a_mirror_brings_back_nothing_of_a_workspace_that_was_dropped_long_ago(tmp_path):
@@ -115,23 +125,60 @@ def old_objects():
         return {str("store" / Path(it.name)): archive.extractfile(it).read() for it in archive if it.isfile()}
 
 
-@pytest.mark.parametrize(
-    "difference",
-    [b"theirs", pytest.param(b"", marks=known_issue("clean_deletes_the_files_of_another_bucket_of_0_2"))],
-)
-def test_cleaning_spares_another_bucket_that_takes_the_stores_address(difference):
+def serve(bucket, request, conditional_deletion):
+    if request.method == "DELETE" and request.headers["If-Match"]:
+        if conditional_deletion == "refused":
+            return 400, b"", {}
+        if conditional_deletion == "ignored":
+            del request.headers["If-Match"]
+    return bucket.perform(request)
+
+
+@pytest.mark.parametrize("conditional_deletion", ["honoured", "ignored"])
+@pytest.mark.parametrize("difference", [b"theirs", b""])
+def test_cleaning_spares_another_bucket_that_takes_the_stores_address(difference, conditional_deletion):
+    """The address moves at each request in turn that could change one of 0.2's files."""
     with ScriptedBucket() as bucket:
         bucket.objects, store = old_objects(), bucket.url("store")
-        theirs = {key: it + difference for key, it in old_objects().items()} | {"store/identity": b"8"}
+        other = {key: it + difference for key, it in old_objects().items()} | {"store/identity": b"8"}
         stepwise("store", "put-back", store, "--store", store)
+        ours, lock = bucket.objects, threading.Lock()
+        for turn in itertools.count():
+            bucket.objects, theirs, changes = dict(ours), dict(other), itertools.count()
 
-        def move(request):
-            bucket.objects = theirs if request.method == "DELETE" else bucket.objects
-            return bucket.perform(request)
+            def move(request, turn=turn, theirs=theirs, changes=changes):
+                with lock:
+                    if request.method in ("PUT", "DELETE") and request.key in other and next(changes) == turn:
+                        bucket.objects = theirs
+                    return serve(bucket, request, conditional_deletion)
 
-        bucket.script = move
-        stepwise("store", "clean", "--store", store, succeeds=False)
-        expect_fixed(theirs.keys() == old_objects().keys(), "the other bucket has lost files")
+            bucket.script = move
+            has_succeeded, said = outcome(start("store", "clean", "--store", store))
+            assert other.items() <= theirs.items()
+            assert has_succeeded == (bucket.objects is not theirs), said
+            if has_succeeded:
+                break
+        assert turn > 10
+
+
+@pytest.mark.parametrize("conditional_deletion", ["honoured", "ignored", "refused"])
+@pytest.mark.parametrize("is_put_back", [True, False])
+def test_cleaning_frees_the_room_of_0_2s_files_on_any_server(conditional_deletion, is_put_back):
+    with ScriptedBucket() as bucket:
+        bucket.objects, store = old_objects(), bucket.url("store")
+        bucket.script = lambda request: serve(bucket, request, conditional_deletion)
+        if is_put_back:
+            stepwise("store", "put-back", store, "--store", store)
+        with sw.local(2, 1, store=store) as cluster:
+            cluster.session("night").drop_workspace()
+            eventually(lambda: len(bucket.under("store/manifests/night")) == (3 if is_put_back else 5))
+        stepwise("store", "clean", "--store", store)
+        left = [bucket.objects[key] for key in old_objects() if "night" in key and key in bucket.objects]
+        assert not any(left) and bool(left) == (conditional_deletion != "honoured")
+        assert "Deleted 0" in stepwise("store", "clean", "--store", store)
+        assert "is whole. Workspaces: 0" in stepwise("store", "check", store)
+        with sw.local(2, 1, store=store) as cluster:
+            assert not cluster.session("night").history()
 
 
 def test_a_fence_is_seen_by_a_client_that_remembers_its_absence(tmp_path):

@@ -50,7 +50,7 @@ def test_an_export_is_read_and_its_delta_applied(golden, tmp_path):
     np.testing.assert_equal(sw.serving.load(served), BEFORE)
     assert sw.serving.apply(served, golden / "delta")
     np.testing.assert_equal(sw.serving.load(served), AFTER)
-    assert golden != VERSIONS[-1] or files(served) == files(golden / "after")
+    assert files(served) == files(golden / "after")
 
 
 def test_the_latest_is_what_this_release_writes(tmp_path):
@@ -59,6 +59,25 @@ def test_the_latest_is_what_this_release_writes(tmp_path):
     ours, theirs = (json.loads(it.pop("index.json")) for it in (written, golden))
     assert written == golden and ours.keys() == theirs.keys()
     assert all(ours[key] == theirs[key] for key in ("stepwise_export", "checksums"))
+    assert len(ours["export"]["digest"]) == len(theirs["export"]["digest"])
+
+
+@pytest.mark.parametrize("golden", VERSIONS, ids=lambda it: it.name)
+def test_each_version_has_its_own_number_and_length_of_digest(golden):
+    version = json.loads((golden / "after/index.json").read_text())["stepwise_export"]
+    assert golden.name == f"export-{version}"
+    assert len(sw.serving.describe(golden / "after").digest) == 16 * version
+    sw.serving.check(golden / "after")
+
+
+def test_a_new_delta_applies_to_an_export_of_version_1(tmp_path):
+    """Release 0.3 wrote the store of `write`, and exported "before" from it."""
+    shutil.unpack_archive(Path(__file__).with_name("store-and-export-1.tar.gz"), tmp_path, filter="data")
+    store, served, how = tmp_path / "store", tmp_path / "before", {"dtype": "bfloat16", "file_bytes": 1024}
+    sw.serving.export(store, "golden", tmp_path / "delta", "after", since="before", **how)
+    sw.serving.export(store, "golden", tmp_path / "after", "after", **how)
+    assert len(sw.serving.describe(served).digest) == 16 and sw.serving.apply(served, tmp_path / "delta")
+    assert files(served) == files(tmp_path / "after")
 
 
 def test_a_later_version_is_refused(tmp_path):

@@ -139,35 +139,6 @@ def test_checkpoints_that_a_put_back_erased_take_no_room_from_a_loops_final_save
     assert has_final_save(), "the final save was retired"
 
 
-@known_issue("dropped_workspace_counts_as_unrecoverable_after_a_put_back")
-def test_a_name_that_is_dropped_after_a_put_back_can_be_used_again(cluster):
-    count_and_save(cluster, "w")
-    put_back_and_follow(cluster, cluster.store, "w")
-    for name in "w", *(f"scratch-{index}" for index in range(135)):
-        with cluster.session(name) as session:
-            session.drop_workspace()
-    eventually(lambda: not folders.files(cluster.store, "manifests/w-*/*.dropped"))
-    error = error_of(lambda: cluster.session("w").close(), sw.CheckpointError)
-    expect_fixed(not error, error)
-
-
-@known_issue("put_back_revives_a_workspace_dropped_before_the_masters_log_began")
-def test_a_put_back_undoes_no_drop_that_is_older_than_the_log(cluster, tmp_path):
-    count_and_save(cluster, "kept")
-    count_and_save(cluster, "gone")
-    backup = back_up(cluster, tmp_path / "backup", workspaces=2)
-    with cluster.session("gone") as session:
-        session.drop_workspace()
-    eventually(lambda: len(folders.files(cluster.store, "manifests/gone-*/*")) == 1)
-    inject.stop_and_lose_log(cluster)()
-    cluster.wait_until_up()
-    count_and_save(cluster, "kept")
-    assert [it["name"] for it in cluster.ask_status()["workspaces"]] == ["kept"]
-    put_back_and_follow(cluster, backup, "kept")
-    with cluster.session("gone") as session:
-        expect_fixed(not session.checkpoints(), "the dropped workspace is back")
-
-
 def test_a_whole_backup_serves_though_a_later_part_in_it_is_cut_short(cluster, tmp_path):
     count_and_save(cluster, "w")
     backup = back_up(cluster, tmp_path / "backup")
@@ -189,48 +160,6 @@ def test_a_whole_backup_serves_though_a_later_part_in_it_is_cut_short(cluster, t
 
     [error] = eventually(outcome)
     assert not error, error
-
-
-@known_issue("incomplete_put_back_does_not_fall_back_from_a_file_cut_short")
-def test_an_incomplete_backup_falls_back_from_history_that_is_cut_short(cluster, tmp_path):
-    count_and_save(cluster, "w")
-    mirror = back_up(cluster, tmp_path / "mirror")
-    count_and_save(cluster, "w")
-    start = inject.stop_and_lose_log(cluster)
-    shutil.copytree(cluster.store, mirror, dirs_exist_ok=True)
-    max(folders.files(mirror, "**/history/*[0-9]")).write_bytes(b"")
-    assert "history" in run_command("store", "put-back", mirror, "--store", cluster.store, "--incomplete")
-    start()
-    cluster.wait_until_up()
-    error = error_of(lambda: cluster.session("w").close(), sw.CheckpointError)
-    expect_fixed(not error, error)
-
-
-@pytest.fixture
-def other_store(tmp_path):
-    """That of a stopped cluster, in which the default user has saved the workspace `w`."""
-    with running(tmp_path / "other", [(2, 1)]) as other:
-        count_and_save(other, "w")
-    return other.store
-
-
-@known_issue("refused_copy_makes_every_later_backup_fail_its_check")
-def test_a_refused_copy_leaves_the_store_whole(other_store, cluster):
-    count_and_save(cluster, "own")
-    cluster.close()
-    max(folders.parts(other_store)).write_bytes(b"")
-    assert not refusal("store", "check", cluster.store)
-    assert refusal("store", "copy", "w", "--from", other_store, "--store", cluster.store)
-    error = refusal("store", "check", cluster.store)
-    expect_fixed(not error, error)
-
-
-@known_issue("copy_gives_a_reserved_name_to_another_user_beyond_his_quota")
-def test_a_copy_does_not_take_a_name_that_is_reserved_for_another_user(other_store, cluster):
-    cluster.allow(workspace="w", owner="ada")
-    refusal("store", "copy", "w", "--from", other_store, "--store", cluster.store)
-    error = error_of(lambda: cluster.session("w", user="ada").close(), sw.Denied)
-    expect_fixed(not error, error)
 
 
 @known_issue("removing_a_master_beside_a_hung_disk_stops_the_cluster")

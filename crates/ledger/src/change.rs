@@ -106,6 +106,8 @@ pub enum Change {
     Orphaned(String, Option<String>),
     /// A workspace is gone from the ledger, and its files are to be deleted.
     DropWorkspace(WorkspaceId),
+    /// A copy has taken a workspace's place in the store. The next term begins without it, and deletes nothing. From version 12.
+    Superseded(WorkspaceId),
     /// An earlier cluster began to drop the workspace with this folder, and this one will finish.
     ResumeDrop(String),
     /// The past drop with this folder is to be made again, since the store has lost its tombstone or has gained files.

@@ -27,6 +27,11 @@ impl PastDrops {
         self.0.is_empty()
     }
 
+    /// How many more could be remembered before one is forgotten.
+    pub fn room(&self) -> usize {
+        PAST_DROPS.saturating_sub(self.0.len())
+    }
+
     /// The serial number of the tombstone that dropped this folder.
     pub fn tombstone_of(&self, folder: &str) -> Option<Serial> {
         self.0.iter().find(|(other, _)| other == folder).map(|&(_, tombstone)| tombstone)

@@ -104,6 +104,9 @@ pub struct Ledger {
     pub absences: BTreeMap<TaskId, Duration>,
     /// Every workspace that has not been dropped.
     pub workspaces: BTreeMap<WorkspaceId, WorkspaceState>,
+    /// Those of them that the next term is to forget, since copies have taken their places in the store.
+    #[serde(default)]
+    superseded: BTreeSet<WorkspaceId>,
     /// The id that the next workspace takes.
     pub next_workspace: WorkspaceId,
     /// The quotas, priorities and revocations that an operator has set.
@@ -333,6 +336,8 @@ impl Ledger {
             }
             Change::Recovered(recovered) => self.recovered = *recovered,
             Change::Term => {
+                let superseded = std::mem::take(&mut self.superseded);
+                self.workspaces.retain(|id, _| !superseded.contains(id));
                 self.recovering.values_mut().for_each(|history| *history = History::default());
                 self.incoming_fragments.clear();
                 self.workspaces.values_mut().for_each(WorkspaceState::begin_term);
@@ -417,6 +422,7 @@ impl Ledger {
                     self.change(&Change::ResumeDrop(state.metadata.folder));
                 }
             }
+            Change::Superseded(id) => _ = self.superseded.insert(*id),
             Change::ResumeDrop(folder) => {
                 self.past_drops.forget(folder);
                 self.dropped.insert(folder.clone(), None);

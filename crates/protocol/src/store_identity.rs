@@ -31,6 +31,11 @@ impl StoreIdentity {
         self.life.unwrap_or(LifeId(self.store.0))
     }
 
+    /// Whether the file that really has this name is of its life.
+    pub fn has_file(self, file: &str) -> bool {
+        path_of(file).1.map_or(self.life.is_none(), |life| life == self.life_of_new_files())
+    }
+
     /// Reads what [`Display`](fmt::Display) wrote.
     pub fn parse(text: &str) -> Option<Self> {
         let number = |word| u64::from_str_radix(word, 16).ok();

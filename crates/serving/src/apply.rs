@@ -239,7 +239,7 @@ impl<'a> Application<'a> {
         let of_file =
             |(target, file): (usize, &index::File)| file.slices.iter().map(|it| after(target, it)).collect();
         let checksums: Option<_> = self.new.files.iter().enumerate().map(of_file).collect();
-        Ok(Index::of_export(self.new.clone(), checksums.ok_or_else(|| self.contradiction())?))
+        Ok(self.shipment.index().applied(checksums.ok_or_else(|| self.contradiction())?))
     }
 
     fn contradiction(&self) -> Error {

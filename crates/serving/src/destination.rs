@@ -1,6 +1,7 @@
 //! The folder or the bucket that an export is written to.
 //!
 //! A folder is locked, so what is found there is left over and is deleted. A bucket cannot be, and a request may reach it at any later time.
+//! A folder that has no locks is treated as a bucket.
 //!
 //! Rule: a name in a bucket is written once. The index is created last, which only one export can do, and only then are the files deleted that
 //! it does not name. So an export that finds another's file under one of its names uses a different name.
@@ -45,7 +46,7 @@ impl<'a> Destination<'a> {
         self.lock = match self.folder.map(Lock::claim).transpose() {
             // An export that is finished may be read-only.
             Err(_) if self.index()?.is_some() => None,
-            lock => lock?,
+            lock => lock?.flatten(),
         };
         let names = self.list()?;
         if let Some(index) = self.index()? {
@@ -98,8 +99,8 @@ impl<'a> Destination<'a> {
         let ((export, base), names) = (self.wanted, self.list()?);
         let is_wanted = index.export.essence() == export.essence()
             && index.delta.as_ref().map(|it| it.base.essence()) == base.map(Export::essence);
-        // A folder was cleared before the export began.
-        if self.folder.is_none() && (is_wanted || has_written) {
+        // A locked folder was cleared before the export began, and another may be read-only.
+        if self.lock.is_none() && (has_written || is_wanted && self.folder.is_none()) {
             let named: HashSet<_> = index.file_names().collect();
             let unnamed = names.iter().filter(|name| index::is_leftover(name) && !named.contains(name));
             self.runtime.block_on(self.store.delete(unnamed.cloned().collect()))?;

@@ -16,8 +16,8 @@ use crate::{Error, Result};
 pub(crate) const INDEX: &str = "index.json";
 /// How every other file's name ends.
 pub(crate) const ENDING: &str = ".safetensors";
-/// The version of the format of exports.
-const VERSION: u32 = 1;
+/// The version of the format of exports. Version 1 has only the first half of each digest, and no file named by its contents.
+const VERSION: u32 = 2;
 /// How many hexadecimal digits a hash has in an export's index.
 const HASH_DIGITS: usize = 16;
 /// A row counts as at least so many bytes towards a file's size, since a delta takes memory for each row's id.
@@ -250,7 +250,7 @@ impl Export {
         self.has_digest_of(other) && self.essence().1 == other.essence().1
     }
 
-    /// An export of release 0.3 has only the first half of its digest, and so is known by its id too.
+    /// An export of version 1 has only the first half of its digest, and so is known by its id too.
     pub fn has_digest_of(&self, other: &Self) -> bool {
         let [one, two] = [self, other].map(|it| it.digest.split_at_checked(HASH_DIGITS).unwrap_or_default());
         match one.1.is_empty() || two.1.is_empty() {
@@ -277,6 +277,11 @@ impl Export {
 impl Index {
     pub(crate) fn of_export(export: Export, checksums: Vec<Vec<Checksum>>) -> Self {
         Self::new(export, None, checksums)
+    }
+
+    /// That of the export which this delta leads to, in the delta's own version of the format.
+    pub(crate) fn applied(&self, checksums: Vec<Vec<Checksum>>) -> Self {
+        Self { stepwise_export: self.stepwise_export, ..Self::of_export(self.export.clone(), checksums) }
     }
 
     pub(crate) fn of_delta(export: Export, delta: Delta) -> Self {
@@ -313,9 +318,9 @@ impl Index {
             |why: String| Error::Damaged(format!("{place}/{INDEX} is not the index of an export: {why}"));
         let Header { stepwise_export: version } =
             serde_json::from_slice(bytes).map_err(|it| damaged(it.to_string()))?;
-        if version != VERSION {
+        if !(1..=VERSION).contains(&version) {
             return Err(Error::Refused(format!(
-                "{place} is in version {version} of the format, and this release reads {VERSION}"
+                "{place} is in version {version} of the format, and this release reads 1 to {VERSION}"
             )));
         }
         let index: Self = serde_json::from_slice(bytes).map_err(|it| damaged(it.to_string()))?;

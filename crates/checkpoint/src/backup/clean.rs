@@ -68,8 +68,7 @@ impl Store {
         let mut count = 0;
         for prefix in OF_A_LIFE.into_iter().filter(|_| !lives.is_empty()) {
             let files: Vec<_> = self.list_stored(prefix).await?.into_iter().filter(is_theirs).collect();
-            count += files.len();
-            self.delete_stored(files).await?;
+            count += self.free(files).await?.count;
         }
         Ok(count)
     }
@@ -83,9 +82,10 @@ impl Store {
         whiteouts.retain(|file| {
             hidden_by(file).is_some() && path_of(file).1 == Some(identity.life_of_new_files())
         });
-        let count = whiteouts.len();
-        self.delete_stored(whiteouts.iter().filter_map(|file| Some(hidden_by(file)?.0)).collect()).await?;
-        self.delete_stored(whiteouts).await.map(|()| count)
+        let hidden = BTreeSet::from_iter(whiteouts.iter().filter_map(|file| Some(hidden_by(file)?.0)));
+        let freed = self.free(hidden.into_iter().collect()).await?;
+        whiteouts.retain(|file| !freed.are_kept_empty || hidden_by(file).is_some_and(|(_, bytes)| bytes > 0));
+        self.free(whiteouts).await.map(|_| freed.count)
     }
 }
 

@@ -4,9 +4,8 @@
 
 use stepwise_ledger::format;
 use stepwise_ledger::manifest::{self, FENCES, ManifestName, RANGE_TOMBSTONES, Serial};
-use stepwise_ledger::workspace::Metadata;
 
-use super::{Backup, Copied, Findings};
+use super::{Backup, Copied, Findings, admission};
 use crate::{Result, Store, StoreError, manifests};
 
 impl Backup {
@@ -15,7 +14,8 @@ impl Backup {
         const OVERTAKEN: &str = "a workspace of that name has just been made there";
         self.require(&self.findings, true)?;
         let target = store.as_shown().await?;
-        let refuse = |why| Err(StoreError::Invalid(format!("cannot copy to {}: {why}", store.location())));
+        let refuse =
+            |why: &str| Err(StoreError::Invalid(format!("cannot copy to {}: {why}", store.location())));
         if target.identity().is_none() {
             return refuse("it is no checkpoint store yet. Start a cluster on it first");
         }
@@ -23,6 +23,14 @@ impl Backup {
         if !serials_of(&target, &newest.stem).await?.is_empty() {
             return refuse("it has or has had a workspace of that name");
         }
+        let metadata = manifests::decode(&self.source, bytes).await?.and_then(|(decoded, _)| decoded.whole());
+        let mut metadata = metadata
+            .map_err(|reason| StoreError::damaged(self.source.place(&newest.path()), reason.to_string()))?;
+        if let Err(why) = admission::admit(&target, &mut metadata).await? {
+            return refuse(&why);
+        }
+        // Rule: a copy that is refused leaves nothing. What it had written could not be deleted safely, since another may be running.
+        self.require(&self.check().await?, true)?;
         let name =
             ManifestName { serial: newest.serial.max(recent_serial(&target).await?), ..newest.clone() };
         add_file(&target, &name.copy_mark(), Vec::new()).await?;
@@ -31,10 +39,7 @@ impl Backup {
         if !serials_of(&target, &name.stem).await?.is_empty() {
             return refuse(OVERTAKEN);
         }
-        let metadata = manifests::decode(&target, bytes).await?.and_then(|(decoded, _)| decoded.whole());
-        let metadata =
-            metadata.map_err(|reason| StoreError::damaged(target.place(&name.path()), reason.to_string()))?;
-        let mut metadata = Metadata { serial: name.serial, ..metadata };
+        metadata.serial = name.serial;
         metadata.note_read_from_backup();
         add_file(&target, &name.path(), format::encode_manifest(&metadata, metadata.committed)).await?;
         // A command that was held up just then must not outrank what has been saved meanwhile.

@@ -1,5 +1,6 @@
 //! Checks backups of a store, and copies from them. A backup is any copy of a store's files.
 
+mod admission;
 mod clean;
 mod copy;
 mod identity_file;
@@ -31,6 +32,8 @@ pub struct Findings {
     pub flaws: Vec<String>,
     /// These concern only older checkpoints that the next few saves would retire.
     pub notes: Vec<String>,
+    /// These tell of files that are left out, and that no workspace of the store needs.
+    pub remarks: Vec<String>,
 }
 
 /// A copy of a store, and what putting it back would take from it.
@@ -48,7 +51,12 @@ pub struct Backup {
     findings: Findings,
     /// A manifest that went after it was listed, as in a store that is in use. Its workspace is then left out.
     vanished: Option<String>,
+    /// These count as missing.
+    damaged: Damaged,
 }
+
+/// The files that have been found damaged, each with what is wrong with it.
+type Damaged = BTreeMap<String, String>;
 
 /// The files that have been found sound and copied, each with the part that it is, if it is one.
 type Copied = BTreeMap<String, Option<Part>>;
@@ -64,12 +72,13 @@ struct Need {
 impl Backup {
     /// Lists a backup, and reads its manifests.
     pub async fn open(store: &Store) -> Result<Self> {
-        Self::open_stems(store, None).await
+        Self::open_stems(store, None, Damaged::new()).await
     }
 
     /// The same for just one of its workspaces.
     pub async fn open_workspace(store: &Store, workspace: &str) -> Result<Self> {
-        let backup = Self::open_stems(store, Some(&manifest::stem_of_name(workspace))).await?;
+        let backup =
+            Self::open_stems(store, Some(&manifest::stem_of_name(workspace)), Damaged::new()).await?;
         backup.require(&backup.findings, false)?;
         if backup.manifests.last().is_none_or(|(newest, _)| newest.is_tombstone) {
             return Err(StoreError::Invalid(format!("{} has no workspace '{workspace}'", store.location())));
@@ -77,7 +86,7 @@ impl Backup {
         Ok(backup)
     }
 
-    async fn open_stems(store: &Store, only: Option<&str>) -> Result<Self> {
+    async fn open_stems(store: &Store, only: Option<&str>, damaged: Damaged) -> Result<Self> {
         let (source, identity) = match store.shown().await? {
             Shown::Sound(identity) => (store.expecting(Some(identity)), identity),
             Shown::Unfinished(Some(identity)) => (store.assuming(identity), identity),
@@ -96,26 +105,59 @@ impl Backup {
         }
         let paths = source.list(&only.map_or(WORKSPACES.into(), manifest::namesakes_of)).await?;
         let fences = source.list(FENCES).await?.into_iter().filter(|path| !is_draft(path)).collect();
-        let files = paths.into_iter().filter(|path| !is_draft(path)).map(|path| (path, None)).collect();
+        let sound = paths.into_iter().filter(|path| !is_draft(path) && !damaged.contains_key(path));
+        let files = sound.map(|path| (path, None)).collect();
         let (manifests, marked, findings) = Default::default();
-        let mut backup =
-            Self { source, identity, files, fences, manifests, marked, marks, findings, vanished: None };
+        let mut backup = Self {
+            source,
+            identity,
+            files,
+            fences,
+            manifests,
+            marked,
+            marks,
+            findings,
+            vanished: None,
+            damaged,
+        };
         let range_tombstone = backup.range_tombstone(by_stem.get(RANGE_TOMBSTONES)).await?;
         for (_, names) in by_stem.iter().filter(|(stem, _)| only.is_none_or(|only| only == *stem)) {
             backup.choose_manifests(names, range_tombstone.as_ref()).await?;
         }
-        // A manifest or a tombstone says nothing of a workspace that was made after it.
-        let unaccounted = backup.files.keys().filter(|path| {
-            let Some((folder, _)) = manifest::origin_of(path) else { return false };
-            let newest = by_stem.get(manifest::stem_of_folder(folder)).and_then(BTreeSet::last);
-            newest.map(|name| name.serial) < manifest::creation_of(folder)
-        });
-        let was_dropped =
-            |folder: &str, newest| range_tombstone.as_ref().is_some_and(|it| it.drops(folder, newest));
-        for folder in manifest::orphans_among(unaccounted, was_dropped) {
-            backup.findings.flaws.push(format!("'{}' has no manifest", manifest::data_of(folder)));
-        }
+        backup.find_orphans(&by_stem, range_tombstone.as_ref());
         Ok(backup)
+    }
+
+    /// Notes the folders that no manifest accounts for.
+    fn find_orphans(
+        &mut self,
+        by_stem: &BTreeMap<String, BTreeSet<ManifestName>>,
+        range_tombstone: Option<&manifest::RangeTombstone>,
+    ) {
+        let newest = |folder: &str| Some(by_stem.get(manifest::stem_of_folder(folder))?.last()?.serial);
+        let unaccounted = self.files.keys().filter(|path| {
+            manifest::origin_of(path)
+                .is_some_and(|(folder, _)| manifest::is_made_after(folder, newest(folder)))
+        });
+        let was_dropped = |folder: &str, written| range_tombstone.is_some_and(|it| it.drops(folder, written));
+        for folder in
+            Vec::from_iter(manifest::orphans_among(unaccounted, was_dropped).into_iter().map(String::from))
+        {
+            let (data, copy) =
+                (manifest::data_of(&folder), self.marks.last_copy(manifest::stem_of_folder(&folder)));
+            // A cluster that has taken a copy in writes under later serial numbers.
+            let mut origins = self.files.keys().filter_map(|path| manifest::origin_of(path));
+            if copy
+                .is_some_and(|copy| origins.all(|(other, written)| other != folder || written <= copy.serial))
+            {
+                self.files.retain(|path, _| !path.starts_with(&data));
+                self.findings.remarks.push(format!(
+                    "'{data}' is of a copy that has not ended, and is left out. Run `stepwise store copy` again to have it"
+                ));
+            } else {
+                self.findings.flaws.push(format!("'{data}' has no manifest"));
+            }
+        }
     }
 
     async fn range_tombstone(
@@ -193,7 +235,8 @@ impl Backup {
                 return Ok(());
             }
             let missing = || metadata.vital_paths().find(|path| !self.files.contains_key(path));
-            let lacking = lack.or_else(|| Some((missing()?, "it is missing".into())));
+            let lacking =
+                lack.or_else(|| missing().map(|path| (path.clone(), self.why_absent(&path).into())));
             if let Some((path, flaw)) = lacking.as_ref().filter(|_| name == newest) {
                 self.findings.flaws.push(format!(
                     "'{}' needs {}, and {flaw}",
@@ -245,6 +288,10 @@ impl Backup {
         }
     }
 
+    fn why_absent(&self, path: &str) -> &str {
+        self.damaged.get(path).map_or("it is missing", String::as_str)
+    }
+
     fn describe_damage(&self, name: &ManifestName, flaw: &Flaw) -> String {
         format!("{} is damaged: {flaw}", self.source.place(&name.path()))
     }
@@ -257,10 +304,9 @@ impl Backup {
             let (is_lasting, name) = (ends_loop || !names.is_empty(), names.first().unwrap_or(&id));
             let paths: Vec<_> = state.needed_parts().map(|(_, part)| part.path.clone()).collect();
             if let Some(path) = paths.iter().find(|&path| !self.files.contains_key(path)) {
-                let (place, Findings { flaws, notes }) = (self.source.place(path), &mut self.findings);
-                if is_lasting { flaws } else { notes }.push(format!(
-                    "the checkpoint '{name}' of '{workspace}' needs {place}, and it is missing"
-                ));
+                let (place, why) = (self.source.place(path), self.why_absent(path));
+                let line = format!("the checkpoint '{name}' of '{workspace}' needs {place}, and {why}");
+                if is_lasting { &mut self.findings.flaws } else { &mut self.findings.notes }.push(line);
             }
             vital.extend(paths.into_iter().filter(|_| is_lasting));
         }
@@ -299,8 +345,17 @@ impl Backup {
         Ok(())
     }
 
-    /// A damaged file is left out, so that a cluster finds it missing at its first listing.
     async fn copy_files(&self, target: Option<&Store>, copied: &mut Copied) -> Result<Findings> {
+        self.copy_sound_files(target, copied, &mut Damaged::new()).await
+    }
+
+    /// A damaged file is left out, so that a cluster finds it missing at its first listing.
+    async fn copy_sound_files(
+        &self,
+        target: Option<&Store>,
+        copied: &mut Copied,
+        damaged: &mut Damaged,
+    ) -> Result<Findings> {
         let is_wanted = |(path, need): &(&String, &Option<Need>)| match need {
             Some(need) => copied.get(*path) != Some(&need.part),
             None => target.is_some(),
@@ -313,6 +368,7 @@ impl Backup {
         while let Some((path, need, flaw)) = copies.try_next().await? {
             let Some(Need { workspace, part, is_vital }) = need else { continue };
             let place = self.source.place(path);
+            damaged.extend(flaw.clone().map(|flaw| (path.clone(), flaw)));
             match flaw {
                 Some(flaw) if *is_vital => {
                     findings.flaws.push(format!("'{workspace}' needs {place}, and {flaw}"))

@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use stepwise_ledger::manifest::ManifestName;
+use stepwise_ledger::manifest::{MANIFESTS, ManifestName, WORKSPACES, is_store_path};
+use stepwise_protocol::store_identity::path_of;
 use stepwise_protocol::{LifeId, StoreIdentity};
 
 use super::clean::{Lives, OF_A_LIFE, Successors};
@@ -33,7 +34,7 @@ impl Store {
     /// Makes a backup what this store holds, unless it has flaws and must be whole. The store may be empty, or be the backup itself.
     /// It keeps the files of its earlier lives, until [`Self::delete_other_lives`].
     pub async fn put_back(&self, backup: &Self, must_be_whole: bool) -> Result<PutBack> {
-        let (mut file, backup) = (IdentityFile::read(self).await?, Backup::open(backup).await?);
+        let (mut file, mut backup) = (IdentityFile::read(self).await?, Backup::open(backup).await?);
         let (before, life, store) = (file.shown(), identity::new_life(), backup.identity.store);
         // The store itself changes while it is listed, so it is judged only by a later listing, once its saves have stopped.
         if before.whole() != Some(backup.identity) {
@@ -87,7 +88,7 @@ impl Store {
 
 impl Backup {
     async fn fill_life(
-        &self,
+        &mut self,
         file: &mut IdentityFile<'_>,
         successors: Successors,
         life: LifeId,
@@ -96,12 +97,13 @@ impl Backup {
         let (store, mut copied) = (file.store, Copied::new());
         let target = store.in_life(Some(life));
         self.begin_life(file, successors, &target).await?;
-        let findings = self.copy_files(Some(&target), &mut copied).await?;
         let is_store_itself = self.source.in_life(Some(life)).get(REPLACED).await?.is_some();
         if !is_store_itself {
+            let findings = self.copy_last(&target, &mut copied, must_be_whole).await?;
             self.finish_life(file, &target, &findings, &copied, must_be_whole).await?;
             return Ok(findings);
         }
+        self.copy_files(Some(&target), &mut copied).await?;
         // Rule: a store that is put back onto itself loses no save. Each needs the identity after its manifest, so all are in this listing.
         match file.shown() {
             shown if shown.whole() != Some(self.identity) => return Err(file.overtaken()),
@@ -114,11 +116,33 @@ impl Backup {
                 latest = Self::open(store).await?;
             }
         }
-        let findings = latest.copy_files(Some(&target), &mut copied).await?;
+        let findings = latest.copy_last(&target, &mut copied, must_be_whole).await?;
         target
             .delete(self.files.keys().filter(|&path| !latest.files.contains_key(path)).cloned().collect())
             .await?;
         latest.finish_life(file, &target, &findings, &copied, must_be_whole).await.map(|()| findings)
+    }
+
+    /// Copies the files that are to count. Unless it must be whole, its manifests are chosen again for as long as one needs a file
+    /// that turns out to be damaged.
+    async fn copy_last(
+        &mut self,
+        target: &Store,
+        copied: &mut Copied,
+        must_be_whole: bool,
+    ) -> Result<Findings> {
+        loop {
+            let mut damaged = self.damaged.clone();
+            let findings = self.copy_sound_files(Some(target), copied, &mut damaged).await?;
+            if must_be_whole || findings.flaws == self.findings.flaws || self.vanished.is_some() {
+                return Ok(findings);
+            }
+            let again = Self::open_stems(&self.source.in_life(None), None, damaged).await?;
+            if again.identity != self.identity {
+                return Ok(findings);
+            }
+            *self = again;
+        }
     }
 
     /// Frees the room of earlier tries, and writes down which lives this one is to replace.
@@ -139,6 +163,12 @@ impl Backup {
         if let Some(present) = file.shown().whole() {
             // A write may yet land in a life that has been deleted.
             lives.extend(store.lives_replaced_by(present).await?.into_iter().chain([present.life]));
+        } else {
+            // The fences may have gone with the identity.
+            for prefix in [MANIFESTS, WORKSPACES] {
+                let files = store.list_files(prefix).await?.into_iter().map(|file| path_of(&file));
+                lives.extend(files.filter(|(path, _)| is_store_path(path)).map(|(_, life)| life));
+            }
         }
         let lines = lives.into_iter().map(|life| format!("{}\n", StoreIdentity { store: id, life }));
         target.replace(REPLACED, String::from_iter(lines).into_bytes(), None).await

@@ -2,15 +2,13 @@
 //!
 //! Another such store may have the same names. So these files are a read-only layer under the present life, as in a union file system.
 //! A file of that life hides its bare namesake, and in a bucket a deletion only leaves a *whiteout* beside it. `stepwise store clean`
-//! deletes both.
+//! [frees both](super::freeing).
 
 use std::collections::BTreeSet;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use stepwise_ledger::manifest::{MANIFESTS, WORKSPACES};
 use stepwise_protocol::store_identity::path_of;
 
-use super::objects::DELETES_AT_ONCE;
 use super::proofs::UNSTEADY;
 use super::{Backend, Store};
 use crate::{Result, identity};
@@ -18,7 +16,7 @@ use crate::{Result, identity};
 /// Ends a whiteout's name, after the name and the size of the file that it hides.
 const WHITEOUT: &str = ".deleted";
 
-fn whiteout_of(name: &str, bytes: u64) -> String {
+pub(super) fn whiteout_of(name: &str, bytes: u64) -> String {
     format!("{name}.{bytes}{WHITEOUT}")
 }
 
@@ -77,22 +75,6 @@ impl Store {
                 self.replace(&whiteout_of(name, bytes), Vec::new(), None).await
             }
         }
-    }
-
-    /// Deletes files by the names that they really have. Another bucket may have a bare one too, so that is deleted only if it has the
-    /// bytes that were seen under this store's identity.
-    pub(crate) async fn delete_stored(&self, files: Vec<String>) -> Result<()> {
-        let store = &self.by_real_names();
-        let Backend::Bucket(bucket) = &self.backend else { return store.delete(files).await };
-        let (bare, others): (Vec<_>, _) = files.into_iter().partition(|file| path_of(file).1.is_none());
-        let deletions = stream::iter(&bare).map(|name| async move {
-            let (path, failure) = (store.file(name)?, |error| store.unavailable(name, error));
-            let Some(found) = bucket.describe(&path).await.map_err(failure)? else { return Ok(()) };
-            store.prove_identity().await?;
-            bucket.delete_if_same(&path, found.e_tag).await.map_err(failure)
-        });
-        deletions.buffer_unordered(DELETES_AT_ONCE).try_collect::<()>().await?;
-        store.delete(others).await
     }
 
     /// Whether an earlier release has created this record. None can from now on.

@@ -1,5 +1,6 @@
 //! One interface to both kinds of store. This file opens one and routes each request to its folder or bucket.
 
+mod freeing;
 pub(crate) mod inherited;
 mod listings;
 mod lives;

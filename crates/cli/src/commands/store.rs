@@ -134,6 +134,6 @@ impl Action {
     }
 }
 
-fn lines(Findings { flaws, notes }: &Findings) -> String {
-    flaws.iter().chain(notes).map(|line| format!("  {line}\n")).collect()
+fn lines(Findings { flaws, notes, remarks }: &Findings) -> String {
+    flaws.iter().chain(notes).chain(remarks).map(|line| format!("  {line}\n")).collect()
 }

@@ -86,6 +86,7 @@ impl ClusterDurability {
             || self.identification.is_watching(call)
             || self.allowances.is_reading_back(call)
             || self.strays.is_surveying(call)
+            || self.recovery.is_background(call)
     }
 
     /// Whether the store has lost saves since the last call.
@@ -133,7 +134,8 @@ impl ClusterDurability {
                 None => _ = self.identification.advance(cx, &self.memos),
             };
         }
-        self.strays.on_answer(cx, (self.recovery.listed(), self.recovery.range_tombstone()), call, answer);
+        let range_tombstone = self.tombstones.range_tombstone().or(self.recovery.range_tombstone());
+        self.strays.on_answer(cx, (self.recovery.listed(), range_tombstone), call, answer);
         self.recovery.on_answer(cx, &self.memos, call, answer);
         self.follow_recovery(cx);
         self.tombstones.on_answer(cx, call, answer);

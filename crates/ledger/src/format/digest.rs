@@ -17,7 +17,8 @@ impl SavedState {
         for saved in self.variables.values() {
             let (variable, own) = (&saved.declaration.variable, saved.parts_for(saved.rows()));
             parts.extend(own.iter().flat_map(|part| part.checksum.to_le_bytes()));
-            let source = (&variable.name, StoredInitializer::new(&variable.init), own.len());
+            let ty = (variable.dtype.to_string(), &variable.shape);
+            let source = (&variable.name, ty, StoredInitializer::new(&variable.init), own.len());
             variables = XxHash3_64::oneshot_with_seed(
                 variables,
                 &serde_json::to_vec(&source).expect("it is plain data"),

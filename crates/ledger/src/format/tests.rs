@@ -38,14 +38,24 @@ fn assert_golden<T: PartialEq + Debug>(
     decode: fn(&[u8]) -> Result<T, Flaw>,
     value: T,
 ) {
-    let path = golden_path(kind, USUAL_VERSION);
+    assert_golden_in(USUAL_VERSION, kind, encoded, decode, value);
+}
+
+fn assert_golden_in<T: PartialEq + Debug>(
+    version: u32,
+    kind: &str,
+    encoded: Vec<u8>,
+    decode: fn(&[u8]) -> Result<T, Flaw>,
+    value: T,
+) {
+    let path = golden_path(kind, version);
     if path.exists() {
         let stored = std::fs::read_to_string(&path).unwrap();
         assert_eq!(String::from_utf8_lossy(&encoded), stored, "the format has changed: raise its version");
     } else if std::env::var_os("WRITE_GOLDEN").is_some() {
         std::fs::write(&path, &encoded).unwrap();
     }
-    let earlier = (4..VERSION).filter_map(|version| std::fs::read(golden_path(kind, version)).ok());
+    let earlier = (4..=VERSION).filter_map(|version| std::fs::read(golden_path(kind, version)).ok());
     for bytes in earlier.chain([encoded]) {
         assert_eq!(decode(&bytes).as_ref(), Ok(&value), "{kind}");
     }
@@ -230,6 +240,22 @@ fn a_manifest_matches_its_golden_file() {
     let mut with_forgotten_loop = metadata_with_additions();
     with_forgotten_loop.loops.forgotten.insert("night/fit1/".into());
     check("manifest-with-forgotten-loop", with_forgotten_loop);
+}
+
+#[test]
+fn a_manifest_with_a_repair_matches_its_golden_file_and_keeps_its_digest() {
+    let mut metadata = metadata();
+    let digest = metadata.checkpoints[0].digest(&metadata.folder);
+    assert_eq!(
+        digest.to_string(),
+        "df0753b70b4128fac9434e62e1015187",
+        "exports' digests have changed: raise their version"
+    );
+    Arc::make_mut(&mut metadata.checkpoints[0]).inherited_digest = Some(digest);
+    let encoded = encode_manifest(&metadata, metadata.committed);
+    assert!(encoded.starts_with(b"stepwise manifest 8 "));
+    assert!(golden_path("manifest-with-repair", 8).exists() || std::env::var_os("WRITE_GOLDEN").is_some());
+    assert_golden_in(8, "manifest-with-repair", encoded, decode_manifest, metadata);
 }
 
 #[test]

@@ -27,6 +27,11 @@ impl Marks {
         self.copied.contains(name)
     }
 
+    /// The name that the manifest of the last copy with this stem has, or would have had.
+    pub fn last_copy(&self, stem: &str) -> Option<&ManifestName> {
+        self.copied.iter().rfind(|name| name.stem == stem)
+    }
+
     /// Whether it was copied into the present life, and so after every drop of its folder. One that a backup has brought may be older.
     pub fn is_new_copy(&self, name: &ManifestName) -> bool {
         self.is_copy(name) && !self.put_back.contains(name)
@@ -48,6 +53,11 @@ pub fn is_draft(path: &str) -> bool {
 /// The serial number with which the workspace of this folder was made.
 pub fn creation_of(folder: &str) -> Option<Serial> {
     folder.strip_prefix(stem_of_folder(folder))?.strip_prefix('-')?.parse().ok()
+}
+
+/// Whether the workspace of this folder is later than the `newest` manifest or tombstone of its name, which then says nothing of it.
+pub fn is_made_after(folder: &str, newest: Option<Serial>) -> bool {
+    creation_of(folder) > newest
 }
 
 /// The folder of the workspace that this file is of, and the serial number under which it was written. Its name may have a life in it.

@@ -29,7 +29,7 @@ use stepwise_protocol::StepNumber;
 use twox_hash::XxHash3_64;
 
 pub use self::listings::{
-    Marks, backups_among, creation_of, is_draft, is_store_path, origin_of, orphans_among,
+    Marks, backups_among, creation_of, is_draft, is_made_after, is_store_path, origin_of, orphans_among,
 };
 
 /// The folder of the objects by which leaders claim their fencing tokens.

@@ -19,7 +19,7 @@ pub mod state;
 
 use stepwise_ledger::change::Change;
 use stepwise_ledger::lives::Regression;
-use stepwise_ledger::manifest::{ManifestName, Token, fence_path, manifests_of};
+use stepwise_ledger::manifest::{ManifestName, Marks, Token, fence_path, manifests_of};
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::coverage::Probe;
 
@@ -41,7 +41,7 @@ pub(in crate::durability) struct FencedWrite {
     /// What it holds, until that is sent.
     unsent: Option<Vec<u8>>,
     call: Option<StoreCallId>,
-    /// The listing that must show the manifest before it, or a later one, before it is sent.
+    /// The listing that comes before it is sent, and the manifest before it. If that was of this life, it or a later one must show.
     look_back: Option<(StoreCallId, ManifestName)>,
 }
 
@@ -77,9 +77,7 @@ impl FencedWrite {
         let is_new = name.serial.token == token && name.serial == cx.ledger.serial;
         assert!(is_new || name.is_tombstone, "a manifest takes a serial number of its own");
         let call = Some(read_fence(cx, listener, token));
-        let last = listener
-            .and_then(|id| cx.state(id).last_published)
-            .filter(|&last| cx.ledger.lives.must_have(last));
+        let last = listener.and_then(|id| cx.state(id).last_published);
         let look_back = last.map(|serial| {
             let call = cx.read_store(listener, StoreCall::List(manifests_of(&name.stem)), true);
             (call, ManifestName { serial, ..name.clone() })
@@ -100,9 +98,15 @@ impl FencedWrite {
         match answer {
             Ok(StoreOutput::Listed(paths)) => {
                 let (_, last) = self.look_back.take().expect("only that call lists");
-                // Rule: a manifest is written only to a store that has the one before it, or it would hide that the store has gone back.
-                if paths.iter().filter_map(|path| ManifestName::parse(path)).all(|name| name < last) {
-                    note_regression(cx, Regression { lacks: last.path(), is_hidden: false });
+                let newest = paths.iter().filter_map(|path| ManifestName::parse(path)).max();
+                if cx.ledger.lives.must_have(last.serial) {
+                    // Rule: a manifest is written only to a store that has the one before it, or it would hide that the store has gone back.
+                    if newest.is_none_or(|newest| newest < last) {
+                        note_regression(cx, Regression { lacks: last.path(), is_hidden: false });
+                    }
+                } else if newest.is_some_and(|newest| Marks::among(paths).is_new_copy(&newest)) {
+                    // It has come since this term began, and the next takes it in.
+                    resign(cx);
                 }
             }
             // Rule: a leader writes only to a store that has its fence. Any other may have been taken over with a lower token, so it is

@@ -10,7 +10,7 @@ use stepwise_ledger::Ledger;
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::encode_range_tombstone;
 use stepwise_ledger::manifest::{
-    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, Serial, stem_of_folder,
+    ALLOWANCES, MANIFESTS, ManifestName, RANGE_TOMBSTONES, RangeTombstone, Serial, stem_of_folder,
 };
 use stepwise_protocol::coverage::Probe;
 
@@ -30,11 +30,14 @@ pub(in crate::durability) struct Compaction {
     /// The stems that the range tombstone under way does not stand for.
     spared_stems: BTreeSet<String>,
     due_at: Duration,
+    /// The last range tombstone of this term that has counted.
+    pub counted: Option<RangeTombstone>,
 }
 
 #[derive(Debug)]
 enum Stage {
-    Write(FencedWrite),
+    /// With the folders and stems that it spares.
+    Write(FencedWrite, BTreeSet<String>),
     List(StoreCallId, Serial),
     Delete(StoreCallId),
 }
@@ -59,7 +62,7 @@ impl Compaction {
         self.tombstones = 0;
         self.spared_stems = stems_in_use(&cx.ledger).map(Into::into).collect();
         self.spared_stems.extend(self.copied_stems.iter().cloned());
-        let spared = cx
+        let spared: BTreeSet<_> = cx
             .ledger
             .folders()
             .chain(cx.ledger.unrecovered())
@@ -70,7 +73,8 @@ impl Compaction {
         cx.record(Change::Serial);
         let name =
             ManifestName { stem: RANGE_TOMBSTONES.into(), serial: cx.ledger.serial, is_tombstone: false };
-        self.stage = Some(Stage::Write(FencedWrite::start(cx, None, name, encode_range_tombstone(spared))));
+        let write = FencedWrite::start(cx, None, name, encode_range_tombstone(spared.clone()));
+        self.stage = Some(Stage::Write(write, spared));
     }
 
     /// A compaction that fails is begun again once an audit has found the tombstones still there.
@@ -78,11 +82,13 @@ impl Compaction {
         let Some(stage) = self.stage.take_if(|stage| stage.awaits(call)) else { return };
         self.due_at = cx.now + STORE_RETRY;
         self.stage = match (stage, answer) {
-            (Stage::Write(mut write), _) => match write.on_answer(cx, answer) {
-                Progress::Pending => Some(Stage::Write(write)),
+            (Stage::Write(mut write, spared), _) => match write.on_answer(cx, answer) {
+                Progress::Pending => Some(Stage::Write(write, spared)),
                 // Rule: a tombstone is deleted only once a range tombstone that stands for it counts.
                 Progress::Done => {
-                    Some(Stage::List(cx.store(None, StoreCall::List(MANIFESTS.into())), write.name().serial))
+                    let serial = write.name().serial;
+                    self.counted = Some(RangeTombstone { serial, spared });
+                    Some(Stage::List(cx.store(None, StoreCall::List(MANIFESTS.into())), serial))
                 }
                 Progress::Failed => None,
             },
@@ -111,7 +117,7 @@ impl Compaction {
 impl Stage {
     fn awaits(&self, call: StoreCallId) -> bool {
         match self {
-            Self::Write(write) => write.awaits(call),
+            Self::Write(write, _) => write.awaits(call),
             Self::List(awaited, _) | Self::Delete(awaited) => *awaited == call,
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use stepwise_ledger::change::Change;
 use stepwise_ledger::format::encode_tombstone;
-use stepwise_ledger::manifest::{ManifestName, Serial, stem_of_folder};
+use stepwise_ledger::manifest::{ManifestName, RangeTombstone, Serial, stem_of_folder};
 use stepwise_program::MachineId;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::control::Command;
@@ -51,6 +51,11 @@ impl Tombstones {
     /// Takes the number of tombstones that a listing has found to be of no more use to a drop.
     pub fn note_listed(&mut self, tombstones: usize, copied_stems: Vec<String>) {
         self.compaction.note_listed(tombstones, copied_stems);
+    }
+
+    /// The last of this term that has counted.
+    pub fn range_tombstone(&self) -> Option<&RangeTombstone> {
+        self.compaction.counted.as_ref()
     }
 
     pub fn advance(&mut self, cx: &mut Context) {

@@ -44,8 +44,13 @@ pub(in crate::durability) struct Strays {
 #[derive(Debug)]
 enum Lookup {
     Manifests(StoreCallId),
-    /// With whether a copy of the workspace has begun.
-    Files(StoreCallId, bool),
+    Files {
+        call: StoreCallId,
+        /// Whether a copy of the workspace has begun.
+        is_copy: bool,
+        /// The tombstone, or the manifest of a dropped workspace, that accounts for those made before it.
+        newest: Option<Serial>,
+    },
     Ended(Finding, Duration),
 }
 
@@ -138,38 +143,36 @@ impl Strays {
         };
         let finding = match (&*lookup, answer) {
             (Lookup::Manifests(_), Ok(StoreOutput::Listed(paths))) => {
-                match paths.iter().filter_map(|path| ManifestName::parse(path)).max() {
-                    None => {
-                        *lookup = Lookup::Files(
-                            cx.store(None, StoreCall::ListAllLives(manifest::namesakes_of(stem))),
-                            paths.iter().any(|path| manifest::is_copy_mark(path)),
-                        );
-                        return;
-                    }
-                    // Recovery passes over only the manifests of workspaces that have been dropped.
-                    Some(newest)
-                        if newest.is_tombstone
-                            || recovered.get(stem).is_some_and(|it| it.contains(&newest)) =>
-                    {
-                        Finding::Free
-                    }
-                    Some(_) => {
-                        tracing::warn!(
-                            stem,
-                            "the store has a workspace that the log lacks, and it will be taken in"
-                        );
-                        resign(cx);
-                        Finding::Unknown
-                    }
+                let newest = paths.iter().filter_map(|path| ManifestName::parse(path)).max();
+                // Recovery passes over only the manifests of workspaces that have been dropped.
+                let is_dropped = |name| recovered.get(stem).is_some_and(|it| it.contains(name));
+                if newest.as_ref().is_none_or(|name| name.is_tombstone || is_dropped(name)) {
+                    *lookup = Lookup::Files {
+                        call: cx.store(None, StoreCall::ListAllLives(manifest::namesakes_of(stem))),
+                        is_copy: paths.iter().any(|path| manifest::is_copy_mark(path)),
+                        newest: newest.map(|name| name.serial),
+                    };
+                    return;
                 }
+                tracing::warn!(stem, "the store has a workspace that the log lacks, and it will be taken in");
+                resign(cx);
+                Finding::Unknown
             }
-            (&Lookup::Files(_, is_copy), Ok(StoreOutput::Listed(paths))) => {
-                let was_dropped = |folder: &str, newest| {
-                    !is_copy
-                        && (cx.ledger.past_drops.tombstone_of(folder) > Some(newest)
-                            || range_tombstone.is_some_and(|it| it.drops(folder, newest)))
+            (&Lookup::Files { is_copy, newest, .. }, Ok(StoreOutput::Listed(paths))) => {
+                let was_dropped = |folder: &str, written| {
+                    cx.ledger.past_drops.tombstone_of(folder) > Some(written)
+                        || range_tombstone.is_some_and(|it| it.drops(folder, written))
                 };
-                let orphans = manifest::orphans_among(paths, was_dropped);
+                // A drop deletes nothing of an earlier life, and so explains all that is left of it there.
+                let present = cx.ledger.store_identity();
+                let counts = |path: &&String| {
+                    manifest::origin_of(path).is_some_and(|(folder, written)| {
+                        manifest::is_made_after(folder, newest)
+                            && (present.is_none_or(|it| it.has_file(path)) || !was_dropped(folder, written))
+                    })
+                };
+                let is_explained = |folder: &str, written| !is_copy && was_dropped(folder, written);
+                let orphans = manifest::orphans_among(paths.iter().filter(counts), is_explained);
                 orphans.first().map_or(Finding::Free, |&it| Finding::Orphaned(it.into()))
             }
             _ => Finding::Unknown,
@@ -187,8 +190,11 @@ impl Strays {
         self.dropped_folders = dropped.map(Into::into).collect();
         if !std::mem::replace(&mut self.has_all_stems, true) || !ledger.orphaned.is_empty() {
             let known: BTreeSet<_> = known.iter().map(|folder| stem_of_folder(folder)).collect();
-            let stems =
-                unknown.map(stem_of_folder).filter(|it| !known.contains(it) && !recovered.contains_key(*it));
+            let unaccounted = unknown.filter(|folder| {
+                let newest = recovered.get(stem_of_folder(folder)).and_then(BTreeSet::last);
+                newest.is_none_or(|it| it.is_tombstone && manifest::is_made_after(folder, Some(it.serial)))
+            });
+            let stems = unaccounted.map(stem_of_folder).filter(|it| !known.contains(it));
             self.unknown_stems = stems.map(Into::into).chain(ledger.orphaned.keys().cloned()).collect();
         }
     }
@@ -196,7 +202,7 @@ impl Strays {
 
 impl Lookup {
     fn awaits(&self, call: StoreCallId) -> bool {
-        matches!(self, Self::Manifests(awaited) | Self::Files(awaited, _) if *awaited == call)
+        matches!(self, Self::Manifests(awaited) | Self::Files { call: awaited, .. } if *awaited == call)
     }
 }
 

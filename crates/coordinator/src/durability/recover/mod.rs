@@ -1,9 +1,11 @@
 //! Starts each term: claims a fencing token, compares the ledger with the store, and takes in what only the store has.
 
 mod claim;
+mod copies;
 mod failed_reads;
 mod histories;
 pub(super) mod identity;
+mod old_drops;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +23,7 @@ use stepwise_protocol::coverage::Probe;
 use self::claim::{Claim, Outcome, leave_lineage};
 use self::failed_reads::FailedReads;
 use self::histories::Histories;
+use self::old_drops::OldDrops;
 use crate::context::Context;
 use crate::durability::allowances::adopt_allowances;
 use crate::durability::fence::regression::note_regression;
@@ -52,6 +55,7 @@ pub(super) struct Recovery {
     backups: BTreeMap<String, ManifestName>,
     marks: Marks,
     histories: Histories,
+    old_drops: OldDrops,
 }
 
 #[derive(Debug, Default)]
@@ -96,6 +100,7 @@ impl Recovery {
                 return;
             }
             Stage::AwaitHistories(_) => return self.finish(cx),
+            Stage::Done if cx.fence.token().is_some() => return self.old_drops.advance(cx),
             Stage::Done => return,
         };
         self.calls.insert(cx.store(None, call(path.clone())), path);
@@ -106,6 +111,9 @@ impl Recovery {
         if self.claim.awaits(call) {
             self.claim.on_answer(cx, answer);
             return self.advance(cx, memos);
+        }
+        if self.old_drops.awaits(call) {
+            return self.old_drops.on_answer(cx, answer);
         }
         if self.failed_reads.awaits(call) {
             return self.failed_reads.on_probe_answer(answer);
@@ -163,6 +171,11 @@ impl Recovery {
         self.advance(cx, memos);
     }
 
+    /// Whether nothing waits for this call.
+    pub fn is_background(&self, call: StoreCallId) -> bool {
+        self.old_drops.awaits(call)
+    }
+
     /// The workspaces whose histories are still being read.
     pub fn workspaces(&self) -> impl Iterator<Item = &Metadata> {
         self.histories.workspaces()
@@ -212,10 +225,12 @@ impl Recovery {
         let ledger = &cx.ledger;
         let known: BTreeSet<_> = ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
         self.marks = Marks::among(paths);
-        // A log that is known to be whole has every workspace of its own, so any other has been copied here. A copy of one that the
-        // log knows may have saves that it lacks, and so counts like any other manifest.
+        // A log that is known to be whole has every workspace of its own, so any other has been copied here. A copy that came with a
+        // backup, of one that the log knows, counts like any other manifest.
         let is_copy = |name: &ManifestName| {
-            (ledger.claimed.is_some() || self.marks.is_copy(name)) && !known.contains(name.stem.as_str())
+            self.marks.is_new_copy(name)
+                || (ledger.claimed.is_some() || self.marks.is_copy(name))
+                    && !known.contains(name.stem.as_str())
         };
         let is_ahead = |name: &ManifestName| name.stem != ALLOWANCES && name.serial > ledger.serial;
         let written_here =
@@ -236,6 +251,11 @@ impl Recovery {
             note_regression(cx, Regression { lacks, is_hidden: false });
             return Stage::Done;
         }
+        let copied = newest().filter(|name| self.marks.is_new_copy(name)).map(|name| name.stem.as_str());
+        if copies::make_way(cx, &copied.collect()) {
+            return Stage::Done;
+        }
+        let known: BTreeSet<_> = cx.ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
         // A drop deletes the older manifests last, so a tombstone that is alone needs nothing more.
         let is_wanted = |name: &&ManifestName| {
             !known.contains(name.stem.as_str()) && (!name.is_tombstone || by_stem[&name.stem].len() > 1)
@@ -243,6 +263,7 @@ impl Recovery {
         let mut wanted: Vec<_> = newest().filter(is_wanted).cloned().collect();
         wanted.sort_by_key(|name| (name.stem == RANGE_TOMBSTONES, name.stem == ALLOWANCES));
         self.range_tombstone = None;
+        self.old_drops = OldDrops::among(cx, &by_stem);
         self.listed = by_stem;
         self.backups = manifest::backups_among(paths);
         cx.record(Change::Fenced(lineage));

@@ -107,7 +107,11 @@ impl World {
                 count_work(before as usize);
                 history
             }
-            StoreCall::List(folder) | StoreCall::ListAllLives(folder) => StoreOutput::Listed(
+            StoreCall::ListAllLives(prefix) => {
+                let paths = self.store.keys().filter(|path| path.starts_with(&prefix));
+                StoreOutput::Listed(paths.map(|path| self.ledger.file_of(path)).collect())
+            }
+            StoreCall::List(folder) => StoreOutput::Listed(
                 self.store
                     .range(folder.clone()..)
                     .map(|(path, _)| path)
