@@ -132,11 +132,25 @@ def test_training_equals_the_serial_run(cluster, request, placer, kind):
                     it.run(batches[0])
 
 
+@pytest.mark.parametrize("placer", ["direct", "striped", "flat"])
+@pytest.mark.parametrize("is_ragged", [False, True])
+def test_the_rows_of_a_shard_that_two_parts_share_are_trained_as_in_the_serial_run(
+    cluster, request, placer, is_ragged
+):
+    random, step = np.random.default_rng(4), model("float32", 3, is_ragged)
+    near_cuts = random.choice([ROWS // 3, 2 * ROWS // 3], (300, 60)) + random.integers(-4, 5, (300, 60))
+    extras = {"ids": near_cuts.ravel(), "lengths": np.full(300, 60), "weights": np.ones(near_cuts.size)}
+    with cluster.session(request.node.name) as session, sw.serial() as serial:
+        steps = session.compile(*step, placer=placer), serial.compile(*step)
+        for _ in range(3):
+            got, expected = (it.run(extras if is_ragged else {"ids": near_cuts}).value for it in steps)
+            assert got.tobytes() == expected.tobytes()
+        assert session.read("table/weight").tobytes() == serial.read("table/weight").tobytes()
+
+
 @pytest.mark.parametrize(("transfer_dtype", "size"), [("float32", 4), ("bfloat16", 2)])
 @pytest.mark.parametrize(("bags", "hidden"), [(3000, 1), (6, 20_000)])
-def test_only_ids_sums_and_weights_cross(transfer_dtype, size, bags, hidden, monkeypatch):
-    """That needs rows which the shards divide, so that no two parts share a shard."""
-    monkeypatch.setitem(globals(), "ROWS", 40_002)
+def test_only_ids_sums_and_weights_cross(transfer_dtype, size, bags, hidden):
     ids, steps = np.random.default_rng(3).integers(ROWS, size=(bags, 60)), 10
     # The ids go from the machine that is fed to two others, and then to the shards.
     expected = bags * (60 * 4 * 5 / 3 + 2 * 3 * WIDTH * size) + 2 * 3 * WIDTH * hidden * size

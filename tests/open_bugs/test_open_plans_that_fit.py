@@ -42,31 +42,6 @@ def test_replicas_gradients_are_summed_where_they_fit():
     expect_fixed(not error, repr(error))
 
 
-def sequence_logits(items, states):
-    loss = sw.nn.cross_entropy(states @ items.T, np.array([[1, 2], [3, 4]])).mean()
-    return loss, sw.optim.SGD(0.1).minimize(loss)
-
-
-def attention(items, states):
-    return sw.nn.attention(states[0], items, items).sum(), ()
-
-
-def layer_norm(items, states):
-    loss = sw.nn.cross_entropy(states[0] @ sw.nn.layer_norm(items).T, np.array([1, 2])).mean()
-    return loss, sw.optim.SGD(0.1).minimize(loss)
-
-
-@known_issue("table_without_its_padding_row_no_longer_fits")
-@pytest.mark.parametrize("model", [sequence_logits, attention, layer_norm])
-def test_a_table_without_its_padding_row_stays_in_its_shards(model):
-    g, states = sw.Graph(), np.ones((2, 2, 64), "float32")
-    items = g.variable("items", (200_000, 64), init=sw.init.normal(seed=1, std=0.1), shards=16)
-    step = model(items[1:], g.input("states", states.shape))
-    with sw.local(16, 1, parameter_memory="48MiB", compute_memory="48MiB") as cluster:
-        error = error_of(lambda: cluster.session().compile(*step).run({"states": states}))
-    expect_fixed(not error, repr(error))
-
-
 @known_issue("decay_of_a_table_with_two_copies_runs_only_once")
 def test_a_decay_of_a_table_with_two_copies_runs_again():
     table = sw.Graph(copies=2).variable("table", (117_964, 256), init=sw.init.normal(std=0.01), shards=6)

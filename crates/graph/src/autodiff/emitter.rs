@@ -69,24 +69,35 @@ impl Graph {
         Builder::emit(&mut Emitter { graph: self, context }, op, inputs)
     }
 
-    /// Whether one of the values comes from the read of a sharded variable, by way of values that all have an axis for its rows.
+    /// Whether one of the values has an axis that comes from the rows of a sharded variable which is read whole.
     fn may_span_shards(&self, values: &[Value]) -> bool {
-        let lengths =
-            |value: Value| self.type_of(value).dims.iter().filter_map(move |dim| Some((value, dim.known()?)));
-        let is_sharded = |rows: usize| self.variables().iter().any(|it| it.shards > 1 && it.shape[0] == rows);
+        let sharded = self.variables().iter().filter(|it| it.shards > 1);
+        let Some(least) = sharded.map(|it| it.shape[0] / it.shards as usize).min() else { return false };
+        let lengths = |value: Value| self.type_of(value).dims.iter().filter_map(|dim| dim.known());
+        let has = |value: Value, length: usize| self.type_of(value).dims.contains(&Dim::Known(length));
         let mut pending =
-            Vec::from_iter(values.iter().flat_map(|&it| lengths(it)).filter(|it| is_sharded(it.1)));
+            Vec::from_iter(values.iter().flat_map(|&it| lengths(it).map(move |length| (it, length))));
         let mut seen = HashSet::new();
-        while let Some((value, rows)) = pending.pop() {
-            if !self.type_of(value).dims.contains(&Dim::Known(rows)) || !seen.insert((value, rows)) {
+        while let Some((value, length)) = pending.pop() {
+            if lengths(value).fold(1, usize::saturating_mul) < least || !seen.insert((value, length)) {
                 continue;
             }
             let node = self.node(value.node);
-            if matches!(node.op, Op::Read(it) if self.variable(it).shards > 1 && self.variable(it).shape[0] == rows)
+            if matches!(node.op, Op::Read(it) if self.variable(it).shards > 1 && self.variable(it).shape[0] == length)
             {
                 return true;
             }
-            pending.extend(node.inputs.iter().map(|&input| (input, rows)));
+            let resizes = matches!(
+                node.op,
+                Op::Pure(Pure::Slice(_) | Pure::Pad(_) | Pure::Concat(_) | Pure::Reshape(_))
+            );
+            for &input in &node.inputs {
+                if has(input, length) {
+                    pending.push((input, length));
+                } else if resizes {
+                    pending.extend(lengths(input).filter(|&it| !has(value, it)).map(|it| (input, it)));
+                }
+            }
         }
         false
     }

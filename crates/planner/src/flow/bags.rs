@@ -40,7 +40,11 @@ impl Bagging {
 /// Bags whose ids name only some of a table's shards. They have an exchange of their own.
 pub(crate) struct Section {
     pub ids: Value,
+    rows: Range<usize>,
+    /// Those that have any of the rows. The first and the last may also be another section's.
     pub shards: Range<u32>,
+    /// Those whose middle rows it has, and which are so no other section's own.
+    pub own_shards: Range<u32>,
     pub bagging: Bagging,
 }
 
@@ -74,8 +78,8 @@ impl Flow<'_> {
             let bagging = match node.op {
                 Op::Lookup(variable) => finder.pooling(id, &mut skipped).inspect(|&bagging| {
                     found.lookups.insert(bagging.pooled.node, id);
-                    if let Some(shards) = finder.shards_named(node.inputs[0], variable) {
-                        found.sections.insert(id, vec![Section { ids: node.inputs[0], shards, bagging }]);
+                    if let Some(section) = finder.section(node.inputs[0], variable, bagging) {
+                        found.sections.insert(id, vec![section]);
                     }
                 }),
                 Op::SumRows { variable }
@@ -195,8 +199,14 @@ impl Finder<'_> {
         })
     }
 
-    fn shards_named(&self, ids: Value, variable: VariableRef) -> Option<Range<u32>> {
-        Selection::of(&self.flow.nodes, ids)?.shards(&self.flow.graph.variable(variable).sharding())
+    fn section(&self, ids: Value, variable: VariableRef, bagging: Bagging) -> Option<Section> {
+        let sharding = self.flow.graph.variable(variable).sharding();
+        let rows = Selection::of(&self.flow.nodes, ids)?.rows(&sharding)?;
+        let (first, last) = (sharding.shard_of(rows.start), sharding.shard_of(rows.end - 1));
+        let middle = |shard: u32| sharding.range(shard).start + sharding.range(shard).len() / 2;
+        let own_shards =
+            first + u32::from(middle(first) < rows.start)..last + u32::from(middle(last) < rows.end);
+        Some(Section { ids, rows, shards: first..last + 1, own_shards, bagging })
     }
 
     /// The sections of a sum of rows, and the nodes that they make needless. All of a row's terms are then in one section, so they
@@ -210,12 +220,12 @@ impl Finder<'_> {
                 skipped.push(ids.node);
                 ids = node.inputs[0];
             }
-            let shards = self.shards_named(ids, variable).filter(|shards| shards.start == end)?;
             let bagging = self.row_after(ids, values).and(self.spreading(ids, values, &mut skipped))?;
-            end = shards.end;
-            sections.push(Section { ids, shards, bagging });
+            let section = self.section(ids, variable, bagging).filter(|it| it.rows.start == end)?;
+            end = section.rows.end;
+            sections.push(section);
         }
-        (end == self.flow.graph.variable(variable).sharding().shards).then_some((sections, skipped))
+        (end == self.flow.graph.variable(variable).sharding().rows).then_some((sections, skipped))
     }
 
     /// Each part of some ids with the same part of their values, if both are concatenations.

@@ -24,10 +24,10 @@ impl Selection {
         Some(Self { source, ids: bounds(nodes, mask, source).filter(|_| rank(nodes, source) == 1)? })
     }
 
-    /// The shards that the ids can be in, if there are any.
-    pub fn shards(&self, sharding: &Sharding) -> Option<Range<u32>> {
+    /// The rows that the ids can name, if there are any.
+    pub fn rows(&self, sharding: &Sharding) -> Option<Range<usize>> {
         let [start, end] = [self.ids.start, self.ids.end].map(|id| (id.max(0) as usize).min(sharding.rows));
-        (start < end).then(|| sharding.shard_of(start)..sharding.shard_of(end - 1) + 1)
+        (start < end).then_some(start..end)
     }
 }
 

@@ -50,7 +50,17 @@ impl<'a> Lowering<'a> {
         self.section().map_or(0..self.homes(variable).len() as u32, |section| section.shards.clone())
     }
 
-    /// The homes of those shards.
+    /// The homes of those shards, but for any that lie mostly in another section.
+    pub(super) fn own_homes(&self, variable: VariableRef) -> &'a [TaskId] {
+        match self.section().map(|section| &section.own_shards).filter(|shards| !shards.is_empty()) {
+            Some(shards) => {
+                &self.placement.homes[variable.index()][shards.start as usize..shards.end as usize]
+            }
+            None => self.homes_named(variable),
+        }
+    }
+
+    /// The homes of all those shards.
     pub(super) fn homes_named(&self, variable: VariableRef) -> &'a [TaskId] {
         let Range { start, end } = self.shards_named(variable);
         &self.placement.homes[variable.index()][start as usize..end as usize]
@@ -130,7 +140,8 @@ impl Lowering<'_> {
         own
     }
 
-    /// The sums of a junction's targets, given the [`Self::pooled_values`]. A shard that is a target makes its own.
+    /// The sums of a junction's targets, given the [`Self::pooled_values`]. A shard that is a target makes its own, if it is on
+    /// the junction's machine.
     pub(super) fn combine_bags(
         &mut self,
         exchange: &Exchange,
@@ -142,13 +153,14 @@ impl Lowering<'_> {
         let inputs: Wires =
             [map].into_iter().chain(sources.iter().flat_map(|lane| &own[lane.index])).copied().collect();
         let arrivals = exchange.arrivals.values().map(|lane| lane.index);
-        let parts: Vec<(Range<usize>, Place)> = if matches!(place, Place::Task(_))
-            && targets.iter().map(|lane| lane.index).eq(arrivals)
-        {
-            (0..).zip(self.homes_named(variable)).map(|(at, &home)| (at..at + 1, Place::Task(home))).collect()
-        } else {
-            vec![(0..targets.len(), *place)]
-        };
+        let parts: Vec<(Range<usize>, Place)> =
+            if matches!(place, Place::Task(_)) && targets.iter().map(|lane| lane.index).eq(arrivals) {
+                let maker =
+                    |home: TaskId| if home.machine == place.machine() { Place::Task(home) } else { *place };
+                (0..).zip(self.homes_named(variable)).map(|(at, &home)| (at..at + 1, maker(home))).collect()
+            } else {
+                vec![(0..targets.len(), *place)]
+            };
         for lane in sources.iter().filter(|lane| lane.dispatch == Dispatch::Apart) {
             self.net.set_dispatch(own[lane.index][own[lane.index].len() - 1], lane.dispatch);
         }

@@ -62,11 +62,12 @@ impl Builder<'_, '_> {
     /// Builds the exchange of ids whose rows are wanted on these tasks.
     pub fn route_for_tasks(mut self, sources: Vec<Lane>, tasks: &[TaskId]) -> Exchange {
         let suits_tasks = self.suits_tasks(&sources, tasks);
+        let own = self.lowering.own_homes(self.variable);
         let suits_holder = match self.holdings[..] {
             [(machine, _)] if tasks.iter().all(|task| task.machine == machine) => {
                 self.is_one_of_many(&sources, suits_tasks)
             }
-            [_] => pooling_saves_bytes(
+            _ if own.iter().all(|home| home.machine == own[0].machine) => pooling_saves_bytes(
                 self.lowering.flow,
                 self.lowering.node,
                 self.lowering.pools.section,
@@ -110,7 +111,8 @@ impl Builder<'_, '_> {
 
     /// One junction for all the sources, on a task that holds a shard. Each table's is on another.
     fn route_on_holder(mut self, mut sources: Vec<Lane>, tasks: &[TaskId]) -> Exchange {
-        let (homes, holdings) = (self.lowering.homes_named(self.variable), self.holdings.clone());
+        let homes = self.lowering.own_homes(self.variable);
+        let shards = Vec::from_iter(self.lowering.shards_named(self.variable));
         let router = homes[self.lowering.exchanges.len() % homes.len()];
         // Between machines, that would cost more frames.
         if tasks.iter().all(|task| task.machine == router.machine) {
@@ -119,7 +121,7 @@ impl Builder<'_, '_> {
             let bytes = self.lowering.flow.bytes(bagging.pooled).saturating_mul(tasks.len() as u64);
             self.lowering.pools.most_crossing_bytes = self.lowering.pools.most_crossing_bytes.max(bytes);
         }
-        self.hand_to_shards(&sources, Place::Task(router), &holdings[0].1);
+        self.hand_to_shards(&sources, Place::Task(router), &shards);
         self.finish()
     }
 }

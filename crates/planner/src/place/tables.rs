@@ -187,7 +187,7 @@ impl Demand {
         ] {
             *sum = sum.saturating_add(bytes.saturating_mul(replicas.into()));
         }
-        if let Some(Section { shards, .. }) = flow.bags.section(id, 0) {
+        if let Some(Section { own_shards: shards, .. }) = flow.bags.section(id, 0) {
             self.sections.push(shards.start as usize..shards.end as usize);
         }
     }
@@ -195,6 +195,7 @@ impl Demand {
     /// Its sections if they have each of so many shards in turn, or else one range of them all.
     fn sections_of(&self, shards: usize) -> Vec<Range<usize>> {
         let mut sections = self.sections.clone();
+        sections.retain(|section| !section.is_empty());
         sections.sort_by_key(|section| section.start);
         sections.dedup();
         let end = sections.iter().try_fold(0, |end, section| (section.start == end).then_some(section.end));

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
+use stepwise_graph::ops::Concat;
 use stepwise_graph::{Op, Sharding, Value, VariableRef};
 use stepwise_program::{Action, Homes, MachineId, Place};
 
@@ -88,17 +89,32 @@ impl Lowering<'_> {
         if self.flow.is_dealt_on_shards(self.node) {
             return self.sum_dealt_rows(variable);
         }
-        let mut pieces = Vec::new();
+        let mut pieces: Vec<Wires> = Vec::new();
         for section in 0..self.flow.bags.sections.get(&self.node).map_or(1, Vec::len) {
             self.pools.section = section;
             let exchange = self.exchange(variable);
             let sums = self.combine_forward(&exchange, variable);
-            pieces.extend(
-                exchange.arrivals.values().map(|lane| Wires::from_slice(&[lane.ids, sums[lane.index]])),
-            );
+            for (&shard, lane) in &exchange.arrivals {
+                let piece = Wires::from_slice(&[lane.ids, sums[lane.index]]);
+                match pieces.get_mut(shard as usize) {
+                    Some(earlier) => *earlier = self.join_pieces(variable, shard, earlier, &piece),
+                    None => pieces.push(piece),
+                }
+            }
         }
         self.pools.section = 0;
         pieces
+    }
+
+    /// The ids and sums of a shard that two sections share. Those of the earlier are all lower.
+    fn join_pieces(&mut self, variable: VariableRef, shard: u32, earlier: &Wires, later: &Wires) -> Wires {
+        let home = Place::Task(self.placement.homes[variable.index()][shard as usize]);
+        let join = |(&earlier, &later)| {
+            let (action, size) =
+                (Action::Compute(Concat { axis: 0 }.into()), self.net.bytes([earlier, later]));
+            self.emit_pass(action, home, Wires::from_slice(&[earlier, later]), &[Size::of(size)], 0)[0]
+        };
+        earlier.iter().zip(later).map(join).collect()
     }
 
     /// Outside replicas a row's terms add in order of position, so none may be summed before its shard has them all.
