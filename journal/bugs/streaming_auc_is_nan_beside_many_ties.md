@@ -1,9 +1,13 @@
 # `StreamingAUC` is NaN beside many ties
 
-**Still open.** (other) `StreamingAUC` can be NaN if half or more of the examples have exactly one score. Use `sw.evaluate` with `sw.metrics.AUC`.
+**How it showed.** `StreamingAUC` can be NaN if half or more of the examples have exactly one score.
 
 **Found by** the independent test pass on connectors, at `dd8ab6c7`.
 
-**Cause.** A bin's moments cannot tell ties from scores that are nearly tied. To judge the doubt by the scaled estimate removed the NaNs, but the test pass on the last fixes then got results that were off by 0.008 for a nearly collapsed model. That was undone. A fix needs a count of each bin's commonest score.
+**Cause.** A bin's moments cannot tell ties from scores that are nearly tied. To judge the doubt by the scaled estimate removed the NaNs, but the test pass on the last fixes then got results that were off by 0.008 for a nearly collapsed model. That was undone.
 
-**Test.** `test_it_is_not_nan_then`, in `tests/graph/test_exact_arithmetic.py`.
+**Fix.** The estimate from moments is gone. Two finer histograms give the order within bins, and a bound on the error decides between a number and NaN. See [the design](../a-bound-for-the-streaming-auc.md).
+
+**Cost.** 30 MiB a metric, where `dd8ab6c7` has 14, and two more scatters in each update.
+
+**Test.** `tests/graph/test_streaming_auc.py`.

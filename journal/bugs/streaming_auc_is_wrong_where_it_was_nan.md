@@ -8,4 +8,4 @@
 
 **Fix.** The doubt is judged by the estimate before it is shrunk.
 
-**Test.** `tests/open_bugs/test_open_last_fixes.py`.
+**Test.** `tests/graph/test_streaming_auc.py`. [A bound](../a-bound-for-the-streaming-auc.md) has since replaced that estimate.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from typing import Any
 
 import stepwise as sw
@@ -12,10 +13,12 @@ __all__ = ["AUC", "Calibration", "LogLoss", "Measure", "NormalizedEntropy", "Str
 
 _MIDDLE_LOGIT = 16.0
 """Half of the bins are for logits nearer to 0 than this. The others widen to cover every float."""
-_PLACES = 4096
-"""How many places within a bin are told apart, which is finer than float32."""
-_MOST_ESTIMATED = 0.003
-"""The most of an AUC that may come from estimates within bins."""
+_DIGIT = 128
+"""A place within a bin has two digits in this base, which is finer than float32 down to about 1e-12."""
+_GROUPS = 4096
+"""Each digit is counted by what comes before it, modulo this."""
+_MOMENT_PLACES = 4096
+_MOST_ERROR = 0.001
 
 
 def auc(labels: Any, scores: Any) -> Any:
@@ -30,16 +33,16 @@ def auc(labels: Any, scores: Any) -> Any:
     area = sw.where(has_nan, float("nan"), _area(sw.segment_sum(_sides(positive), ranks, sw.size(values))))
     if isinstance(labels, sw.Tensor) or isinstance(scores, sw.Tensor):
         return area
-    with sw.serial() as session:
+    with sw.serial("an exact AUC") as session:
         return float(session.compile(area).run().value)
 
 
 class StreamingAUC:
     """The AUC of many steps' probabilities, within 0.001, from counts in `bins` bins.
 
-    The bins follow the logit, so rare events are told apart as well as even ones. Within a bin, the order is
-    estimated from the scores' moments. The result is NaN if too much of it rests on that, as it can when the
-    logits all lie within about a thousandth of each other.
+    The bins follow the logit, so rare events are told apart as well as even ones. Finer counts give the order
+    within them, down to logits that agree to about seven digits, which count as tied. Distant bins share the
+    finer counts, and in the rare case that this could matter by over 0.001 the result is NaN.
     """
 
     def __init__(self, graph: sw.Graph, name: str, bins: int = 2**18) -> None:
@@ -48,9 +51,11 @@ class StreamingAUC:
         """The negatives and the positives in each bin."""
         # For each bin, the count and the sum of the places of each class, and the sum of all their squares.
         self._moments = graph.variable(f"{name}/within_bins", (bins, 5), "int64", trainable=False)
-        # For each bin, the sums of the powers 0 to 4 of the places, which show whether most are tied.
-        self._powers = graph.variable(f"{name}/powers", (bins, 5), "float64", trainable=False)
-        self._variables = self.counts, self._moments, self._powers
+        self._digits = [
+            graph.variable(f"{name}/by_{which}_digit", (_GROUPS * _DIGIT, 2), "int64", trainable=False)
+            for which in ("first", "second")
+        ]
+        self._variables = self.counts, self._moments, *self._digits
         graph._tallies.update(it.name for it in self._variables)
 
     def __repr__(self) -> str:
@@ -62,23 +67,37 @@ class StreamingAUC:
         classes = sw.check_finite(classes, "a label is not finite") if classes.dtype.kind == "f" else classes
         flat = sw.check(~((flat < 0) | (flat > 1)), "a probability is below 0 or over 1", flat)
         flat = sw.check_finite(flat, "a probability is NaN") if flat.dtype.kind == "f" else flat
-        ranks, sides = _rank_of(flat, len(self.counts) * _PLACES), _sides(classes > 0.5)
-        bins, places = ranks // _PLACES, (ranks % _PLACES)[:, None]
-        moments = sw.concatenate([sides, sides * places, places * places], axis=1)
-        offsets = (places - _PLACES // 2).astype("float64")
-        squares = offsets * offsets
-        powers = [sw.ones_like(offsets), offsets, squares, squares * offsets, squares * squares]
-        terms = sides, moments, sw.concatenate(powers, axis=1)
-        updates = [it.scatter_add(bins, term) for it, term in zip(self._variables, terms, strict=True)]
+        ranks, sides = _rank_of(flat, len(self.counts) * _DIGIT**2), _sides(classes > 0.5)
+        bins, places = ranks // _DIGIT**2, (ranks // (_DIGIT**2 // _MOMENT_PLACES) % _MOMENT_PLACES)[:, None]
+        first, second = self._digits
+        updates = (
+            self.counts.scatter_add(bins, sides),
+            self._moments.scatter_add(bins, sw.concatenate([sides, sides * places, places * places], axis=1)),
+            first.scatter_add(ranks // _DIGIT % len(first), sides),
+            second.scatter_add(ranks % len(second), sides),
+        )
         return sw.group(*map(self._as_own, updates))
 
     def result(self) -> sw.Tensor:
         """The AUC of what earlier steps counted."""
-        negatives, positives = self.counts.astype("float64").T
-        leads = negatives * positives * _lead(self._moments) / (negatives.sum() * positives.sum())
-        area = _area(self.counts) + (leads * _evenness(self._powers)).sum()
-        # Scores that are nearly tied look like ties, so the doubt is judged as if none were.
-        return sw.where(sw.abs(leads.sum()) <= _MOST_ESTIMATED, area, float("nan"))
+        counts = self.counts.astype("float64")
+        pairs, tied = _pairs(counts.sum(0)), _pairs(counts)
+        # A pair of a positive and a negative that is taken for tied, or is ordered wrongly, is off by a half.
+        coarse_doubt = _pairs(sw.where(_has_one_place(self._moments)[:, None], 0, counts))
+        lead, fine_doubt = sw.zeros((), "float64"), sw.zeros((), "float64")
+        for digits in self._digits:
+            groups = digits.astype("float64").reshape(_GROUPS, _DIGIT, 2)
+            grouped = _pairs(groups.sum(1))
+            # At most so many pairs are in one group only because their higher digits wrap around.
+            strangers = grouped - tied
+            lead, fine_doubt = lead + _wins(groups) - grouped / 2, fine_doubt + strangers
+            tied = sw.maximum(_pairs(groups) - strangers, 0)
+        # The counts of an earlier release have no digits.
+        is_fine = (self._digits[0].sum() == self.counts.sum()) & (fine_doubt <= coarse_doubt)
+        area = (_wins(counts) + sw.where(is_fine, lead, 0)) / pairs
+        return sw.where(
+            sw.where(is_fine, fine_doubt, coarse_doubt) / 2 <= _MOST_ERROR * pairs, area, math.nan
+        )
 
     def reset(self) -> sw.Update:
         """Forgets what was counted."""
@@ -101,35 +120,27 @@ def _rank_of(probabilities: sw.Tensor, ranks: int) -> sw.Tensor:
     return ((squashed + 1) * (ranks / 2)).astype("int64")
 
 
-def _lead(moments: sw.Tensor) -> sw.Tensor:
-    """For each bin, by how much the chance that a positive outscores a negative exceeds a half.
-
-    It is exact for equal scores, and right to the first order for scores that fill the bin evenly.
-    """
-    negatives, positives, negative_sum, positive_sum, squares = moments.astype("float64").T
-    count = negatives + positives
-    variance = squares / count - sw.square((negative_sum + positive_sum) / count)
-    gap = positive_sum / positives - negative_sum / negatives
-    return sw.where((negatives * positives > 0) & (variance > 0), gap / sw.sqrt(12 * variance), 0)
-
-
-def _evenness(powers: sw.Tensor) -> sw.Tensor:
-    """For each bin, the part of its lead that is real: all, unless nearly all its scores are equal.
-
-    If a share p of them differ from the rest, the kurtosis is about 1 / p, and this makes the lead exact.
-    """
-    count, *sums = powers.T
-    mean, second, third, fourth = (it / count for it in sums)
-    square = mean * mean
-    variance = second - square
-    tails = fourth - 4 * mean * third + 6 * square * second - 3 * square * square
-    # Places are whole numbers, so the variance is a floor where rounding has swallowed the fourth moment.
-    kurtosis = sw.maximum(tails, variance) / (variance * variance)
-    return sw.where(kurtosis > 3, sw.sqrt(3 / kurtosis), 1)
+def _has_one_place(moments: sw.Tensor) -> sw.Tensor:
+    """For each bin, whether all its scores are tied."""
+    negatives, positives, negative_sum, positive_sum, squares = moments.T
+    count, total = negatives + positives, negative_sum + positive_sum
+    mean = total // sw.maximum(count, 1)
+    return (total == mean * count) & (squares == mean * total)
 
 
 def _sides(positive: sw.Tensor) -> sw.Tensor:
     return sw.one_hot(positive.astype("int64"), 2, "int64")
+
+
+def _pairs(histogram: sw.Tensor) -> sw.Tensor:
+    """How many pairs of a negative and a positive share a cell. The last axis has the two counts."""
+    return (histogram[..., 0] * histogram[..., 1]).sum()
+
+
+def _wins(histograms: sw.Tensor) -> sw.Tensor:
+    """In how many pairs of one histogram the positive is in a later cell, with those of one cell as half."""
+    negatives, positives = histograms[..., 0], histograms[..., 1]
+    return (positives * (negatives.cumsum(-1) - negatives / 2)).sum()
 
 
 def _area(histogram: sw.Tensor) -> sw.Tensor:

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from known_issues import expect_fixed, known_issue
 from onnx import TensorProto, helper
 
 import stepwise as sw
@@ -67,30 +66,3 @@ def test_an_onnx_model_refuses_an_id_that_does_not_fit_its_input():
         step.run({"ids": [3]})
         with pytest.raises(sw.StepFailed, match="'ids' is int32"):
             step.run({"ids": [2**32 + 3]})
-
-
-def errors_of_streaming_aucs(tied):
-    g = sw.Graph()
-    metric = sw.metrics.StreamingAUC(g, "auc")
-    with sw.serial() as session:
-        count = session.compile(updates=metric.update(g.input("labels", (None,)), g.input("scores", (None,))))
-        result, reset = session.compile(metric.result()), session.compile(updates=metric.reset())
-        for seed in range(12):
-            random = np.random.default_rng(seed)
-            logits = -2 + random.normal(scale=0.5, size=30_000) * (random.random(30_000) < 1 - tied)
-            scores = (1 / (1 + np.exp(-logits))).astype("float32")
-            labels = random.random(30_000) < scores
-            reset.run()
-            count.run({"labels": labels, "scores": scores})
-            yield abs(result.run().value - sw.metrics.auc(labels, scores))
-
-
-@pytest.mark.parametrize("tied", [0.5, 0.9])
-def test_a_streaming_auc_is_close_when_many_examples_share_a_score(tied):
-    errors = [it for it in errors_of_streaming_aucs(tied) if not np.isnan(it)]
-    assert len(errors) >= 10 and max(errors) < 0.0003
-
-
-@known_issue("streaming_auc_is_nan_beside_many_ties")
-def test_it_is_not_nan_then():
-    expect_fixed(not np.isnan(list(errors_of_streaming_aucs(0.5))).any(), "some results are NaN")
