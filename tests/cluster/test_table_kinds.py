@@ -233,3 +233,24 @@ def test_a_table_by_key_is_no_source_for_one_that_is_scaled_before_its_lookup(ni
     old.save()
     with pytest.raises(sw.GraphError, match="starts from a table by key"):
         look_up(nights[1], 16, sw.init.warm(old.workspace), (16, 2), table=lambda it: it * 2)
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("how", ["grow", "grow with reserve", "repeat"])
+def test_a_table_with_a_padding_row_takes_the_remainder_that_it_has_grown_to(nights, how):
+    def rows(session, count, length=None, init=None):
+        g = sw.Graph(init=init)
+        table = g.variable("t", (length or 1 + count, 4), init=sw.init.normal(std=1))
+        found = table[1 + g.input("ids", (None,), "int64") % count]
+        return session.compile(found).run({"ids": [5, 1700, 99999]}).value.tolist()
+
+    (old, new), warm = nights, None
+    before = rows(old, 1000)
+    if how == "repeat":
+        old.save()
+        warm = sw.init.warm(old.workspace, moved={"t": "repeat"})
+    else:
+        (new := old).grow("t", 2, reserve=1 if "reserve" in how else None)
+    assert rows(new, 2000, init=warm) == before
+    with pytest.raises(sw.GraphError, match=r"its rows are for 1 \+ x % 2000"):
+        rows(new, 1999, 2001, warm)

@@ -25,6 +25,8 @@ pub(crate) fn graph_error(error: GraphError) -> PyErr {
     exceptions::GraphError::new_err((text, error.operation, error.origin.to_string(), error.message))
 }
 
+/// See `id_sources`.
+type Remainder = (i64, String, bool, i64);
 /// A node and one of its outputs.
 type PyValue = (u32, u16);
 /// Control edges, task names, the name of a task kind, and a node to be near.
@@ -162,19 +164,32 @@ impl PyGraph {
     }
 
     /// Whether the ids of a variable's lookups are computed from a hash; for each `hash(x) % n` in that, and each bare `x % n`
-    /// of named values, the fixed `n`, the [`recipe`] of `x` and whether it is bare; and all the integers that they come from.
+    /// of named values, the fixed `n`, the [`recipe`] of `x`, whether it is bare, and any number that is added to the result; and
+    /// all the integers that they come from.
     fn id_sources(
         &self,
         variable: u32,
         names: BTreeMap<PyValue, String>,
-    ) -> (bool, BTreeSet<(i64, String, bool)>, BTreeSet<PyValue>) {
+    ) -> (bool, BTreeSet<Remainder>, BTreeSet<PyValue>) {
         let mut pending = row_ids(&self.graph, VariableRef(variable));
         let (mut seen, mut has_hash, mut moduli) = (BTreeSet::new(), false, BTreeSet::new());
+        let mut offsets = BTreeMap::new();
         let is_named = |op: &Op, name: &str| matches!(op, Op::Pure(pure) if pure.name() == name);
         while let Some(Value { node: id, output }) = pending.pop() {
             let node = self.graph.node(id);
             if !node.outputs[output as usize].dtype.is_integer() || !seen.insert((id.0, output)) {
                 continue;
+            }
+            if is_named(&node.op, "add") {
+                for (term, other) in [(node.inputs[0], node.inputs[1]), (node.inputs[1], node.inputs[0])] {
+                    if let Op::Pure(Pure::Constant(number)) = &self.graph.node(other.node).op
+                        && let Ok(number) =
+                            stepwise_tensor::kernels::cast(number, stepwise_tensor::DType::I64)
+                        && let [number] = *number.values::<i64>()
+                    {
+                        offsets.insert(term.node, number);
+                    }
+                }
             }
             if is_named(&node.op, "mod")
                 && let Op::Pure(Pure::Constant(modulus)) = &self.graph.node(node.inputs[1].node).op
@@ -184,7 +199,8 @@ impl PyGraph {
                 let (hashed, is_of_named) = recipe(&self.graph, node.inputs[0], &names);
                 // Of several sizes, most are other tables'.
                 if !is_bare || is_of_named && modulus.len() == 1 {
-                    moduli.extend(modulus.values::<i64>().iter().map(|&it| (it, hashed.clone(), is_bare)));
+                    moduli
+                        .extend(modulus.values::<i64>().iter().map(|&it| (id, it, hashed.clone(), is_bare)));
                 }
             }
             match &node.op {
@@ -196,7 +212,9 @@ impl PyGraph {
                 _ => pending.extend(&node.inputs),
             }
         }
-        (has_hash, moduli, seen)
+        let with_offset =
+            |(id, count, of, is_bare)| (count, of, is_bare, offsets.get(&id).copied().unwrap_or(0));
+        (has_hash, moduli.into_iter().map(with_offset).collect(), seen)
     }
 
     /// See [`Graph::set_role`].

@@ -11,7 +11,7 @@ import contextvars
 import hashlib
 import warnings
 from collections import defaultdict
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
@@ -34,7 +34,7 @@ _UNUSED, _COLUMN, _OPERATION, _REMAINDER, _FIXED = range(5)
 
 
 class Hash(NamedTuple):
-    """As in `sw.data.hashed`, or else `sw.hash(x) % buckets`, or just `x % buckets`."""
+    """As in `sw.data.hashed`, or else `sw.hash(x) % buckets`, or just `reserve + x % (buckets - reserve)`."""
 
     buckets: int
     reserve: int
@@ -43,7 +43,8 @@ class Hash(NamedTuple):
 
     def __str__(self) -> str:
         column = f"sw.data.hashed({self.buckets}, reserve={self.reserve})"
-        return column if self.is_column else f"{'x' if self.is_bare else 'sw.hash(x)'} % {self.buckets}"
+        remainder = f"{'x' if self.is_bare else 'sw.hash(x)'} % {self.buckets - self.reserve}"
+        return column if self.is_column else f"{self.reserve} + {remainder}" if self.reserve else remainder
 
     def is_fixed(self, rows: int) -> bool:
         """Whether it is a remainder for only some rows, as of an hour. It stays as it is when they grow."""
@@ -81,15 +82,19 @@ def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Ha
             names[value] = (column.source or name) if by_source else name
             if column.buckets is not None:
                 columns[value] = Hash(column.buckets, column.reserve, True)
+    moduli: Any
     has_hash, moduli, values = nodes.native.id_sources(table._index, names)
     if is_by_key(table.name, graph.variables):
         return has_hash, set()
     found = {(names[value], it) for value, it in columns.items() if value in values}
     is_hashed = has_hash or bool(found)
     # A bare remainder of a feature is its hash, unless the table has a proper one.
-    found |= {
-        (of, Hash(it, 0, False, is_bare)) for it, of, is_bare in moduli if it > 0 and is_bare != is_hashed
-    }
+    remainders = [(n, of, offset) for n, of, is_bare, offset in moduli if n > 0 and is_bare != is_hashed]
+    # If every one fills the rows after a few, as `1 + x % n` does after a padding row, those are reserved.
+    reserves = not is_hashed and all(0 <= offset < n == len(table) - offset for n, _, offset in remainders)
+    for count, of, offset in remainders:
+        reserve = offset if reserves else 0
+        found.add((of, Hash(reserve + count, reserve, False, not is_hashed)))
     return is_hashed or any(it.buckets == len(table) for _, it in found), found
 
 
@@ -165,7 +170,8 @@ def _record_unreserved(session: Session, graph: Graph, absent: dict[str, _Record
     before = {
         name: it._replace(hashes=sorted({each._replace(reserve=0) for each in it.hashes}))
         for name, it in absent.items()
-        if any(each.reserve for each in it.hashes) and drops.isdisjoint([name, it.table.name])
+        if any(each.reserve and each.is_column for each in it.hashes)
+        and drops.isdisjoint([name, it.table.name])
     }
     if before and any(data.position.name in held and data._is_old(session) for data in graph._datasets):
         held.update(_compare(session, graph, before, held))
