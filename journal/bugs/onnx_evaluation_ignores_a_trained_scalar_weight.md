@@ -1,11 +1,13 @@
 # An ONNX model that is loaded again ignores a trained scalar
 
-**Still open.** (wrong answer) An ONNX model that is loaded with `trainable=False`, or a list that leaves a scalar weight out, uses the file's value of that scalar beside the workspace's trained matrices, and exports without it. Load it with the `trainable` that it was trained with.
-
-**Found by** the independent test pass on clients, at `dd8ab6c7`. No fix has been tried.
+**Found by** the independent test pass on clients, at `dd8ab6c7`.
 
 **How it showed.** A model with a scalar bias trained to a loss of 8e-14. Loaded again as frozen on the same workspace, it had a loss of 12.2.
 
 **Cause.** In `onnx/_model.py` a scalar is a variable only if this load trains it, and is otherwise a constant.
 
-**Test.** Those marked with this name in `tests/open_bugs/test_clients.py`.
+**Fix.** A scalar that the exporter marks as a parameter is always a variable. In a file with no marks, a step or an export is refused if its workspace or its warm start has a variable for a scalar that this load takes from the file. To make every scalar a variable would put constants in exports, and ignore a new file's epsilon.
+
+**Cost.** A compile of a model with scalar initializers lists the workspace's variables.
+
+**Test.** `tests/onnx_models/test_corners.py`.

@@ -5,4 +5,6 @@
 **Found** by the review of the project's records. **Cause.** The file has the same bytes with and without either, as `test_what_leaves_no_trace_in_the_file_has_no_gradient_by_default` asserts, so no importer can tell.
 The default already refuses to differentiate. To refuse `trainable=` too would end all training of ONNX files.
 
+**Why no fix is possible.** Two modules give one file, and the right gradient differs between them. So any rule that reads the file is wrong for one, or refuses both. A refusal of `trainable=True` in favour of a list only moves the word: a list can name a frozen weight, and says nothing of a hook. The refusal by default says that `True` means "every weight, even a frozen one", so what is left is a user who says so and does not mean it.
+
 **Test.** `test_a_frozen_weight_of_an_onnx_file_is_not_trained` in `tests/with_torch/test_open_bugs.py`.

@@ -124,7 +124,7 @@ class KeyedEmbedding:
     @property
     def variables(self) -> list[sw.Variable]:
         """Those that can be trained."""
-        return [self.weight] if self.weight.trainable else []
+        return [self.weight] if self.weight._is_to_train() else []
 
     @property
     def ndim(self) -> int:

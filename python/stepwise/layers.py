@@ -69,10 +69,15 @@ def _beside_rows(numbers: sw.Tensor, row_axes: int) -> sw.Tensor:
     return numbers[(..., *(None,) * row_axes)]
 
 
+def _as_weights(weights: Any, dtype: np.dtype) -> sw.Tensor:
+    """Rows of floats keep their type. Others are promoted, so that no weight is cut short."""
+    return sw.asarray(weights, dtype if dtype.kind == "f" else None)
+
+
 def _sum_bags(rows: sw.Tensor, row_axes: int, lengths: Any, weights: Any) -> sw.Tensor:
     _check_bags(rows.ndim - row_axes, lengths)
     if weights is not None:
-        rows = rows * _beside_rows(sw.asarray(weights, rows.dtype), row_axes)
+        rows = rows * _beside_rows(_as_weights(weights, rows.dtype), row_axes)
     if lengths is None:
         return transferred(rows.sum(rows.ndim - row_axes - 1))
     count = sw.size(lengths, 0)
@@ -90,7 +95,7 @@ def _sum_bags_in_parts(table: Any, parts: int, ids: sw.Tensor, lengths: Any, wei
     count, flat = outer[0] if len(outer) == 1 else math.prod(outer), ids.ravel()
     bags = sw.repeat(sw.arange(count), sw.asarray(sw.size(ids, -1)) if lengths is None else lengths)
     if weights is not None:
-        weights = sw.broadcast_to(sw.asarray(weights, table.computed_dtype), sw.shape(ids)).ravel()
+        weights = sw.broadcast_to(_as_weights(weights, table.computed_dtype), sw.shape(ids)).ravel()
     if lengths is not None:
         bags = sw.check(sw.size(bags, 0) == sw.size(flat, 0), "the lengths do not add up to the ids", bags)
     # The cuts decide the order of the sum, so they must not follow the shards.
@@ -160,7 +165,8 @@ def attention(
     """Scaled dot-product attention over tensors of shape (..., positions, features).
 
     `mask` broadcasts to (..., queries, keys), and is true where a query may look. With `causal`, none looks
-    past its own position. A query that may look nowhere gives zeroes.
+    past its own position. A query that may look nowhere gives zeroes. A mask is never added to the scores:
+    one of numbers fails the step unless it has some ones, and otherwise zeroes.
     """
     return _attention(query, key, value, mask, causal, scale, is_interleaved=False)
 
@@ -181,13 +187,28 @@ def _attention(
     if getattr(scale, "ndim", 0):
         query, scale = query * scale, 1
     inputs = promoted("attention", value, key, query, scale, floating=True)
+    mask = None if mask is None else _as_mask(mask)
     if causal:
         positions = -3 if is_interleaved else -2
         earlier = sw.arange(sw.size(key, positions)) <= sw.arange(sw.size(query, positions))[:, None]
         mask = earlier if mask is None else sw.logical_and(earlier, mask)
     if mask is not None:
-        inputs.append(sw.asarray(mask, "bool"))
+        inputs.append(mask)
     return pure("attention", *inputs, is_interleaved=is_interleaved)
+
+
+def _as_mask(given: Any) -> sw.Tensor:
+    """Numbers must not be a mask that is meant to be added to the scores, where 0 lets a query look."""
+    mask = tensor(given, "attention")
+    if mask.dtype.kind == "b":
+        return mask
+    looks = mask == 1
+    is_clear = (looks | (mask == 0)).all() & (looks.any() | (sw.size(mask) == 0))
+    message = (
+        "attention's mask has numbers other than 0 and 1, or only 0, so it may be one to add to the scores. "
+        "Pass booleans that are true where a query may look: for such a mask, that is mask == 0"
+    )
+    return sw.check(is_clear, message, looks)
 
 
 def _chosen(init: Any, name: str, default: sw.init.Initializer) -> Any:
@@ -221,10 +242,11 @@ class Layer:
     def variables(self) -> list[sw.Variable]:
         """Those that can be trained."""
         named = self.graph.variables.items()
-        return [v for name, v in named if name.startswith(f"{self.name}/") and v.trainable]
+        return [v for name, v in named if name.startswith(f"{self.name}/") and v._is_to_train()]
 
     def __repr__(self) -> str:
-        shapes = (f"{v.name.removeprefix(f'{self.name}/')}={v.shape}" for v in self.variables)
+        own = [v for name, v in self.graph.variables.items() if name.startswith(f"{self.name}/")]
+        shapes = (f"{v.name.removeprefix(f'{self.name}/')}={v.shape}" for v in own if v.trainable)
         return f"{type(self).__name__}({', '.join([repr(self.name), *shapes])})"
 
 
@@ -311,7 +333,10 @@ class LayerNorm(Layer):
 
 
 class Dropout(Layer):
-    """`dropout`, seeded by its name, differently at each call. The training step must advance `counter`."""
+    """`dropout`, seeded by its name, differently at each call. The training step must advance `counter`.
+
+    Calls are numbered as they are made, so a program that makes them in another order drops other elements.
+    """
 
     def __init__(self, graph: sw.Graph, name: str, rate: float, counter: sw.Tensor) -> None:
         super().__init__(graph, name)

@@ -252,13 +252,15 @@ class Optimizer:
                 "minimize", f"it needs a graph's scalar from outside sw.replicate, not {loss!r}"
             )
         loss.graph._losses.add(loss)
-        if variables is None:
-            variables = [
-                v for v in loss.graph.variables.values() if v.trainable and v.computed_dtype.kind == "f"
-            ]
+        if is_default := variables is None:
+            floats = [v for v in loss.graph.variables.values() if v.computed_dtype.kind == "f"]
+            variables = [v for v in floats if v.trainable or v._disputed_at]
+        assert variables is not None
         variables = [variables] if isinstance(variables, sw.Variable) else list(dict.fromkeys(variables))
         found = zip(variables, sw.grad_or_none(loss, variables), strict=True)
         gradients = {variable: gradient for variable, gradient in found if gradient is not None}
+        if is_default:
+            gradients = {v: gradient for v, gradient in gradients.items() if v._is_to_train()}
         if not gradients:
             raise graph_error("minimize", "the loss has no gradient with respect to any of the variables")
         if clip_norm is not None:

@@ -289,3 +289,28 @@ def test_a_modules_backward_hook_is_refused(hooked):
     module.get_submodule(hooked).register_full_backward_hook(lambda _, given, __: (-given[0],))
     with pytest.raises(sw.GraphError, match="backward hook"):
         gradient_of(module, torch.ones(5, 4))
+
+
+def attend(x, mask):
+    return F.scaled_dot_product_attention(x[None, None], x[None, None], x[None, None], mask)[0, 0]
+
+
+@pytest.mark.parametrize("opset", [18, 23])
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: x.norm(p=3, dim=-1) + x.norm(p=1.5, dim=-1) + x.norm(p=0.5, dim=-1),
+        lambda x: torch.logaddexp(100 * x, 99 * x[1]) + torch.logaddexp2(100 * x, -200 * x),
+        lambda x: attend(x, x > 0) + attend(x, torch.where(x > 0, 0, -torch.inf)),
+        lambda x: attend(x, torch.ones(3, 3, dtype=torch.bool).tril(-1)),
+    ],
+    ids=["norms", "logaddexp", "attention", "a fixed mask"],
+)
+def test_zeroes_large_numbers_and_blind_queries_are_as_in_pytorch(function, opset):
+    leaf = torch.tensor([[0.0, 0, 0], [1, -2, 3], [0, 2, -1]], requires_grad=True)
+    exported = torch.onnx.export(Function(function).eval(), (leaf,), optimize=False, opset_version=opset)
+    x, expected = sw.Graph().constant(leaf.detach().numpy()), function(leaf)
+    output = sw.onnx.load(exported.model_proto, trainable=False, without_detach=True)(x)
+    values, gradient = run([output, sw.grad(output.sum(), x)])
+    np.testing.assert_allclose(values, expected.detach(), rtol=1e-5, atol=1e-5)
+    np.testing.assert_allclose(gradient, *torch.autograd.grad(expected.sum(), leaf), rtol=1e-4, atol=1e-4)

@@ -31,11 +31,14 @@ def as_dtype(dtype: Any, operation: str, stored: bool = False) -> np.dtype:
     raise graph_error(operation, f"the type must be one of {', '.join(allowed)}, not {dtype!r}{advice}")
 
 
-def to_array(value: Any, dtype: np.dtype | None = None) -> np.ndarray:
+def to_array(value: Any, dtype: np.dtype | None = None, *, may_overflow: bool = False) -> np.ndarray:
     """`value` as an array of `dtype`, or of the narrowest of the five types that holds it.
 
-    Floats may be rounded, but nothing else is lost in silence: that raises `ValueError`.
+    Floats may be rounded, but nothing else is lost in silence: that raises `ValueError`. With
+    `may_overflow`, a number beyond float32 becomes infinite, as it does in arithmetic.
     """
+    if isinstance(value, np.ma.MaskedArray) and np.ma.is_masked(value):
+        raise ValueError("some elements are masked, and a tensor has no mask: use array.filled(value)")
     try:
         value = from_dlpack(value)
         # NumPy would keep an integer beyond 64 bits as an object.
@@ -63,8 +66,11 @@ def to_array(value: Any, dtype: np.dtype | None = None) -> np.ndarray:
         return converted
     if array.size and array.dtype.kind == "f" and dtype.kind != "f":
         raise ValueError(f"{array.dtype} values do not convert to {dtype} without a cast")
-    with np.errstate(over="ignore"):
-        converted = array.astype(dtype)
+    try:
+        with np.errstate(over="ignore" if may_overflow else "raise"):
+            converted = array.astype(dtype)
+    except FloatingPointError:
+        raise ValueError(f"some of the values do not fit in {dtype}") from None
     if dtype.kind != "f" and not np.array_equal(converted, array):
         raise ValueError(f"some of the values do not fit in {dtype}")
     return converted
@@ -74,7 +80,8 @@ def from_dlpack(value: Any) -> Any:
     """Another library's array as NumPy's, with no copy. Anything else is left as it is."""
     if isinstance(value, np.ndarray) or not hasattr(value, "__dlpack__"):
         return value
-    return np.from_dlpack(value)
+    # Arrow packs booleans into bits, which DLPack cannot describe.
+    return value if str(getattr(value, "type", None)) == "bool" else np.from_dlpack(value)
 
 
 def is_weak(value: Any) -> bool:

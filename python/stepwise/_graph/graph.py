@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import warnings
 import zlib
 from abc import ABC, abstractmethod
@@ -36,6 +37,7 @@ if TYPE_CHECKING:
 
 
 _AFRESH = "To change it, begin again with a new sw.Graph()"
+IN_WORKSPACE = "the workspace has it already. To start afresh, use session.drop(name) or another workspace"
 
 
 class Implied(ABC):
@@ -80,6 +82,7 @@ class Graph:
         self._compile_checks: list[Callable[..., None]] = [
             self._warm_starts.refuse_cold,
             refuse_other_hashes,
+            self._warn_of_held_arrays,
         ]
         """Each may refuse a step, given the session that has compiled it, the step and its explanation."""
         self._write_checks: list[Callable[[Mapping[str, Any]], None]] = []
@@ -93,6 +96,10 @@ class Graph:
         self._upkeeps: dict[str, Upkeep] = {}
         """That of each table by key."""
         self._state_writers = StateWriters(self._nodes)
+        self._onnx_calls = itertools.count()
+        """Numbers the calls of ONNX models that may drop elements."""
+        self._torch_claims: list[Any] = []
+        """Those of each PyTorch module that has been loaded."""
         self._trainings: list[Training] = []
         self._implied: list[Implied] = []
         self._side_effects: set[str] = set()
@@ -152,6 +159,7 @@ class Graph:
         if it is another than the first, and not the default, there is a warning.
         A large array is copied now, unless it is read-only or a `numpy.memmap`: those are read at `compile`.
         `trainable` says whether an optimizer takes it on when it is not told which variables to train.
+        If two declarations in one graph differ in that, such an optimizer raises.
 
         With `copies=2` each shard is kept on two machines, so that losing either loses no step. A variable
         has the most copies that any graph has asked for.
@@ -183,6 +191,8 @@ class Graph:
             is_fallback = name in self._warm_starts and not isinstance(init, Import)
             if digest not in (None, self._initializers[name]) and not is_fallback:
                 warn_of_unused_initializers([name], f"it was declared at {existing.origin}. {_AFRESH}")
+            if bool(trainable) != bool(existing.trainable):
+                existing._disputed_at = origin
             existing.copies = max(existing.copies, copies)
             self._nodes.native.raise_copies(existing._index, copies)
             return existing
@@ -216,6 +226,11 @@ class Graph:
         # The user may go on to change an array in memory. A mapped one may be too large to copy.
         may_change = array.flags.writeable and not isinstance(rest, np.memmap)
         return (np.zeros((), dtype), encode({"Upload": []})), array.copy() if may_change else array
+
+    def _warn_of_held_arrays(self, _: object, step: Any, explanation: Any) -> None:
+        """The leader never sees these arrays, but it says which of their variables began at random."""
+        if names := sorted(step.held_arrays.keys() & explanation.source_initializers.keys()):
+            warn_of_unused_initializers(names, IN_WORKSPACE)
 
     @contextmanager
     def place(

@@ -43,7 +43,10 @@ class Variable(Tensor):
     A float16 or bfloat16 variable is read as float32, and its updates are rounded stochastically.
     """
 
-    __slots__ = ("_changes", "_index", "_refusal", "_role", "copies", "name", "origin", "shards", "trainable")
+    __slots__ = (
+        "_changes", "_disputed_at", "_index", "_original", "_refusal", "_role", "_trainable", "copies",
+        "name", "origin", "shards",
+    )  # fmt: skip
 
     shape: tuple[int, ...]
     """The length of each axis. A variable's never vary."""
@@ -72,11 +75,34 @@ class Variable(Tensor):
     ) -> None:
         super().__init__(nodes, read)
         self._index, self.name, self.shards, self.copies = index, name, shards, copies
-        self.trainable, self.origin = trainable, origin
+        self._trainable, self.origin = trainable, origin
+        self._original: Any = None
+        """The PyTorch parameter whose `requires_grad` stands for `trainable`, until that is set."""
+        self._disputed_at: str | None = None
+        """Where it was declared again with another `trainable`."""
         self._changes: list[Change] = []
         self._refusal: str | None = None
         """Why optimizers must refuse to train it, if an importer knows that its gradient may be wrong."""
         self._role: str | None = None
+
+    @property
+    def trainable(self) -> bool:
+        """Whether an optimizer takes it on when it is not told which variables to train. It can be set."""
+        return self._trainable if self._original is None else self._original.requires_grad
+
+    @trainable.setter
+    def trainable(self, trainable: bool) -> None:
+        self._trainable, self._original, self._disputed_at = trainable, None, None
+
+    def _is_to_train(self) -> bool:
+        """`trainable`, unless its declarations disagree."""
+        if self._disputed_at is not None and self._role in (None, "Weight"):
+            raise graph_error(
+                f"variable {self.name!r}",
+                f"it has trainable={self.trainable}, and was declared again at {self._disputed_at} with the "
+                "opposite. Set its `trainable` to the one you mean, or begin again with a new sw.Graph()",
+            )
+        return self.trainable
 
     def _used_as(self, role: Literal["Weight", "State", "Sparse", "Unknown"]) -> Variable:
         """Records what the package uses it for. An export of weights leaves out state, and a variable of an
@@ -182,10 +208,13 @@ class Variable(Tensor):
         return ids
 
     def _constant(self, value: Any, dtype: np.dtype, verb: str) -> Tensor:
-        return constant(value, dtype, f"{verb} {self.name!r}", self._nodes)
+        return constant(value, dtype, f"{verb} {self.name!r}", self._nodes, may_overflow=False)
 
     def _value(self, value: Any, verb: str) -> Tensor:
-        """Converts as NumPy's `+=` does: to another precision, but not from floats to integers."""
+        """Converts as NumPy's `+=` does: to another precision, but not from floats to integers.
+
+        An integer that does not fit fails the step.
+        """
         dtype = self.computed_dtype
         if not isinstance(value, Tensor):
             return self._constant(value, dtype, verb)
@@ -193,6 +222,10 @@ class Variable(Tensor):
             raise graph_error(
                 f"{verb} {self.name!r}", f"{value!r} does not convert to {self.dtype} without a cast"
             )
+        if (value.dtype, dtype) == (dtypes.int64, dtypes.int32):
+            fits, condition = value.astype(dtype) == value, conditions.current.get()
+            message = f"a value for {self.name!r} does not fit in int32"
+            value = sw.check(fits if condition is None else fits | ~condition, message, value)
         return value if value.dtype == self.dtype else value.astype(dtype)
 
     def _whole(self, value: Any, verb: str) -> Tensor:

@@ -34,10 +34,12 @@ def pure(name: str, *inputs: Tensor, **attributes: Any) -> Tensor:
     return emit(spec(name, **attributes), inputs)
 
 
-def constant(value: Any, dtype: np.dtype | None, operation: str, nodes: Nodes | None = None) -> Tensor:
+def constant(
+    value: Any, dtype: np.dtype | None, operation: str, nodes: Nodes | None = None, may_overflow: bool = True
+) -> Tensor:
     """Adds a constant."""
     try:
-        return emit(dtypes.to_array(value, dtype), nodes=nodes)
+        return emit(dtypes.to_array(value, dtype, may_overflow=may_overflow), nodes=nodes)
     except ValueError as error:
         advice = ". A length that varies comes from sw.shape(x), not x.shape" if value is None else ""
         raise graph_error(operation, f"{error}{advice}") from None

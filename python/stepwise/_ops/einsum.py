@@ -32,7 +32,10 @@ class _Operand(NamedTuple):
 
 
 def einsum(subscripts: str, *operands: Like) -> Tensor:
-    """As `numpy.einsum`. Operands are contracted in pairs from left to right, so order them for cheapness."""
+    """As `numpy.einsum`. Operands are contracted in pairs from left to right, so order them for cheapness.
+
+    A summed axis stretches only if its length is fixed at 1. Lengths that vary must agree, or the step fails.
+    """
     left, arrow, right = subscripts.replace(" ", "").partition("->")
     given = promoted("einsum", *operands)
     terms, tensors = left.split(","), promoted("einsum", *given, numeric=True)

@@ -85,9 +85,8 @@ class Assignment:
         source = getattr(self.values, "dtype", None)
         if not isinstance(source, np.dtype):
             return
-        if not np.can_cast(
-            source, self.dtype, "same_kind" if self.dtype in (dtypes.float32, dtypes.float64) else "safe"
-        ):
+        is_rounded = source.kind in "iu" and self.dtype in (dtypes.float32, dtypes.float64)
+        if not (is_rounded or np.can_cast(source, self.dtype)) or np.ma.is_masked(self.values):
             for which in self.slices():
                 self.piece(which)
 

@@ -35,7 +35,7 @@ class Folder:
     """Applies rules, and runs them on the serial interpreter where their inputs are known."""
 
     def __init__(self) -> None:
-        self._session = sw.serial()
+        self._session = sw.serial("the constants of an ONNX model")
 
     def apply(self, op_type: str, rule: Apply, inputs: list[Value | None]) -> list[Value]:
         given = [x for x in inputs if x is not None]

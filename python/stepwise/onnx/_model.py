@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import itertools
 import os
 from collections.abc import Collection, Mapping
@@ -14,7 +15,11 @@ from onnx import ModelProto, numpy_helper
 
 import stepwise as sw
 from stepwise._graph.origin import graph_error
+from stepwise._graph.tensor import emit
+from stepwise._ops.base import spec
 from stepwise.onnx._bags import with_bags_pooled
+from stepwise.onnx._hoisting import with_weights_hoisted
+from stepwise.onnx._scalars import refuse_trained, refuse_trained_in_step
 from stepwise.onnx._support import UnsupportedModel, survey
 from stepwise.onnx._tracer import Tracer
 from stepwise.onnx._training import NEEDS_WORD, lost_gradients, lost_weights
@@ -58,7 +63,7 @@ def load(
         prefix: Goes before each variable's name, to keep two models apart in one workspace.
         dropout_counter: An integer scalar that differs in each step. `Dropout` needs it in training mode.
     """
-    proto = with_bags_pooled(_read(source))
+    proto = with_weights_hoisted(with_bags_pooled(_read(source)))
     training = _Training(trainable, dict(padding_idx or {}), frozen_batch_norm, without_detach)
     return Model(proto, graph, shards, training, prefix, dropout_counter)
 
@@ -110,10 +115,9 @@ class Model:
         """Its weights under their original names, once it has a graph."""
         self.graph: sw.Graph | None = None
         trainable, self._padding = training.trainable, training.padding
+        usual = parameters(proto, self._arrays)
         self._trainable = (
-            parameters(proto, self._arrays)
-            if trainable in (None, True)
-            else set(cast("Collection[str]", trainable or ()))
+            usual if trainable in (None, True) else set(cast("Collection[str]", trainable or ()))
         )
         self._needs_word, self._without_detach = trainable is None, training.without_detach
         found = lost_gradients(proto, training.without_detach)
@@ -122,18 +126,22 @@ class Model:
         if self._needs_word and proto.producer_name and not (training.without_detach or found):
             found.append(NEEDS_WORD)
         self._refusal = "; ".join(found)
-        self._weights = [
-            name
-            for name, x in self._arrays.items()
-            if x.dtype.kind == "f" and (x.ndim or name in self._trainable)
-        ]
+        floats = {name: x for name, x in self._arrays.items() if x.dtype.kind == "f"}
+        self._weights = [name for name, x in floats.items() if x.ndim or name in usual | self._trainable]
+        self._constants = {prefix + name: name for name in floats.keys() - set(self._weights)}
+        """The scalars that only a list could make weights, by the names that their variables would have."""
         self._shards = (
             dict(shards) if isinstance(shards, Mapping) else shard_tables(proto, self._arrays, shards)
         )
-        if missing := survey(proto) | self._rehearse():
+        rehearsal = self._rehearse()
+        if missing := survey(proto) | set(map(str, rehearsal.problems or ())):
             raise UnsupportedModel(missing)
         if unknown := sorted({*self._trainable, *self._shards, *self._padding} - {*self._weights}):
             raise graph_error("onnx.load", f"the model has no weights {unknown}, only {self._weights}")
+        # The rehearsal leaves out whatever follows from an input of unknown rank.
+        is_whole = all(it.name in rehearsal.given for it in self._inputs)
+        if unused := sorted(self._padding.keys() - rehearsal.padded) if is_whole else []:
+            raise graph_error("onnx.load", f"padding_idx has {unused}, whose own rows no Gather picks")
         self._calls = itertools.count()
         if graph is not None:
             self._declare(graph)
@@ -153,38 +161,45 @@ class Model:
             if self._weights and not graphs:
                 raise graph_error("ONNX model", "no input belongs to a graph: pass one to sw.onnx.load")
             self._declare(graphs[0] if graphs else None)
+        if self._constants and self.graph is not None and not self._weights:
+            # Only a step that belongs to the graph gets its checks.
+            tensors = {
+                name: x if x.graph else emit(spec("identity"), [x], self.graph._nodes)
+                for name, x in tensors.items()
+            }
         tracer = Tracer(self._proto, self._counter)
         tracer.padding, tracer.without_detach = self._padding, self._without_detach
-        # Each call drops other elements.
-        tracer.draws = itertools.count(next(self._calls) << 32)
+        if self._counter is not None:
+            # Each call, of any of a graph's models, drops other elements.
+            home = self.graph or getattr(self._counter, "graph", None)
+            tracer.draws = itertools.count(next(home._onnx_calls if home else self._calls) << 32)
         # A tracer that does not collect problems raises the first, so no output is None.
         outputs = cast("list[Value]", tracer.trace({**self._arrays, **self.variables, **tensors}))
-        results = [
-            without_gradient(as_tensor(x), self._refusal) if self._refusal else as_tensor(x) for x in outputs
-        ]
+        results = [sw.asarray(as_tensor(x)) for x in outputs]
+        results = [without_gradient(x, self._refusal) if self._refusal else x for x in results]
         return results[0] if len(results) == 1 else tuple(results)
 
     def weights(self, session: sw.Session) -> dict[str, np.ndarray]:
         """The workspace's weights as they are now, under their original names. Each is read by itself."""
-        return {name: session.read(variable) for name, variable in self._declared().items()}
+        return {name: session.read(variable) for name, variable in self._declared(session).items()}
 
     def save_weights(self, session: sw.Session, path: str | os.PathLike[str]) -> None:
         """Writes the weights, all as of one step, as a safetensors file for PyTorch's `load_state_dict`."""
-        variables = self._declared()
+        variables = self._declared(session)
         for variable in variables.values():
             # Reading no rows creates a weight that no step has used.
             session.read(variable, [] if variable.ndim else None)
         session.export(path, variables)
 
-    def _declared(self) -> dict[str, sw.Variable]:
+    def _declared(self, session: sw.Session) -> dict[str, sw.Variable]:
         """A model that was loaded only to export what another program trained has no graph."""
+        refuse_trained(self._constants, session.variables(), "the workspace")
         return self.variables or self._variables_in(sw.Graph())
 
-    def _rehearse(self) -> set[str]:
-        """What a trace in a scratch graph finds lacking. Inputs stand for the weights, to spare a copy."""
+    def _rehearse(self) -> Tracer:
+        """A trace in a scratch graph finds what lacks. Inputs stand for the weights, to spare a copy."""
         scratch = sw.Graph()
         values: dict[str, Value] = {}
-        problems: list[Exception] = []
         for name, x in self._arrays.items():
             if x.dtype in DTYPES.values():
                 values[name] = scratch.input(name, x.shape, x.dtype) if name in self._weights else x
@@ -192,8 +207,10 @@ class Model:
             ty = value.type.tensor_type
             if ty.elem_type in DTYPES and ty.HasField("shape"):
                 values[value.name] = scratch.input(value.name, _shape(value), DTYPES[ty.elem_type])
-        Tracer(self._proto, None if self._counter is None else 0, problems).trace(values)
-        return set(map(str, problems))
+        tracer = Tracer(self._proto, None if self._counter is None else 0, [])
+        tracer.padding = self._padding
+        tracer.trace(values)
+        return tracer
 
     def _variables_in(self, graph: sw.Graph) -> dict[str, sw.Variable]:
         variables = {}
@@ -207,6 +224,8 @@ class Model:
 
     def _declare(self, graph: sw.Graph | None) -> None:
         self.graph, self.variables = graph, {} if graph is None else self._variables_in(graph)
+        if graph is not None and self._constants:
+            graph._compile_checks.append(functools.partial(refuse_trained_in_step, self._constants))
 
 
 def initializers(proto: ModelProto) -> dict[str, np.ndarray]:

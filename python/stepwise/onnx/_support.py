@@ -55,9 +55,14 @@ def walk(nodes: Iterable[NodeProto]) -> Iterator[NodeProto]:
             yield from walk(attribute.g.node)
 
 
+def functions_of(model: ModelProto) -> dict[tuple[str, str, str], onnx.FunctionProto]:
+    """Its local functions, by their domains, names and overloads."""
+    return {(it.domain, it.name, it.overload): it for it in model.functions}
+
+
 def survey(model: ModelProto) -> set[str]:
     """Operations, attributes and types."""
-    functions = {(function.domain, function.name) for function in model.functions}
+    functions = functions_of(model)
     nodes = list(walk([*model.graph.node, *(node for function in model.functions for node in function.node)]))
     missing, types = set(), []
     if opset_of(model) > (newest := onnx.defs.onnx_opset_version()):
@@ -69,7 +74,7 @@ def survey(model: ModelProto) -> set[str]:
             if (kind := value.type.WhichOneof("value")) not in (None, "tensor_type"):
                 missing.add(f"values of {kind}")
             types.append(value.type.tensor_type.elem_type)
-    for node in (node for node in nodes if (node.domain, node.op_type) not in functions):
+    for node in (node for node in nodes if (node.domain, node.op_type, node.overload) not in functions):
         if not is_standard(node) or not (node.op_type in RULES or node.op_type in EXPANDED):
             missing.add(
                 f"the operation {node.op_type if is_standard(node) else f'{node.domain}.{node.op_type}'}"

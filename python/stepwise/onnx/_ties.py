@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import re
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -33,8 +33,9 @@ class Source(NamedTuple):
 class Sources:
     """Where each tensor came from, for the calls that the exporter writes as several nodes."""
 
-    def __init__(self, nodes: Iterable[NodeProto]) -> None:
+    def __init__(self, nodes: Sequence[NodeProto]) -> None:
         self._by_id: dict[int, tuple[Tensor, Source]] = {}
+        self.makers = {name: it for it in nodes for name in it.output}
         self.plain_maxima = {lines_of(it) for it in nodes if _is_amax(it) and not _may_be_pooling(it)}
         """The lines that gave an `amax` which cannot be pooling."""
 
@@ -60,6 +61,13 @@ def as_in_pytorch(
         return _between_tensors(floor.inputs[0], floor.inputs[1], inputs[1])
     if kind == "Log" and function != "log.default" and (logit := _logit(inputs[0], sources)) is not None:
         return -sw.softplus(-logit)
+    if kind == "Log" and function.startswith("logaddexp") and (total := sources.of(inputs[0], "Add")):
+        return _log_of_powers([sources.of(it, "Exp", "Pow") for it in total.inputs], output)
+    is_attention = kind == "Softmax" and function.startswith("scaled_dot_product_attention")
+    if is_attention and (scores := sources.of(inputs[0], "Add")):
+        return _zero_where_blind(inputs[0], scores, output, sources)
+    if kind == "Pow" and function.startswith("linalg_vector_norm") and isinstance(inputs[1], np.ndarray):
+        return _flat_at_zero(inputs[0], inputs[1], output)
     if kind == "Sqrt" and _is_variance(inputs[0], sources):
         return sw.where(inputs[0] == 0, 0, sw.sqrt(sw.where(inputs[0] == 0, 1, inputs[0])))
     if kind == "Max" and len(inputs) == 2 and _is_floor(arguments) and (log := sources.of(inputs[0], "Log")):
@@ -100,6 +108,35 @@ def as_in_pytorch(
     if kind == "ScatterElements" and attributes.get("reduction") in ("max", "min"):
         return _shared_among_winners(*map(as_tensor, inputs), output=output, axis=attributes.get("axis", 0))
     return output
+
+
+def _log_of_powers(powers: Sequence[Source | None], plain: Tensor) -> Tensor:
+    """The logarithm of the sum of two powers, neither of which may overflow."""
+    logs = [
+        as_tensor(it.inputs[0]) if it.node.op_type == "Exp" else as_tensor(it.inputs[1]) * math.log(2)
+        for it in powers
+        if it
+    ]
+    if len(logs) != 2:
+        return plain
+    return sw.logsumexp(sw.stack([sw.broadcast_to(it, sw.shape(logs[0] + logs[1])) for it in logs]), 0)
+
+
+def _zero_where_blind(x: Tensor, scores: Source, weights: Tensor, sources: Sources) -> Tensor:
+    """A query that may look nowhere has weights of 0. The exporter masks by the least float for booleans."""
+    mask, maker = scores.inputs[1], sources.makers.get(scores.node.input[1])
+    was_boolean = maker is not None and maker.op_type == "Where" and call_of(maker) == call_of(scores.node)
+    is_blind = (mask <= (np.finfo(x.dtype).min if was_boolean else -np.inf)).all(-1, keepdims=True)
+    if isinstance(is_blind, np.ndarray) and not is_blind.any():
+        return weights
+    return sw.where(is_blind, 0, sw.nn.softmax(sw.where(is_blind, 0, x)))
+
+
+def _flat_at_zero(x: Any, exponent: np.ndarray, power: Tensor) -> Tensor:
+    """A root within a norm, whose gradient at 0 is 0 and not infinite."""
+    if not ((exponent > 0) & (exponent < 1)).all():
+        return power
+    return sw.where(x == 0, 0, sw.power(sw.where(x == 0, 1, x), exponent.astype(power.dtype)))
 
 
 def _bounded(extreme: Callable[..., Tensor], x: Any, bound: Any, shares: bool) -> Tensor:

@@ -15,9 +15,9 @@ import stepwise as sw
 from stepwise._graph.origin import graph_error
 from stepwise.onnx._folding import Folder
 from stepwise.onnx._rules import RULES
-from stepwise.onnx._support import EXPANDED, is_standard, opset_of
+from stepwise.onnx._support import EXPANDED, functions_of, is_standard, opset_of
 from stepwise.onnx._ties import Source, Sources, as_in_pytorch
-from stepwise.onnx._training import all_nodes, doubt_about, is_detach, padding_of, unwritten_views
+from stepwise.onnx._training import all_nodes, doubt_about, is_detach, noted_padding, unwritten_views
 from stepwise.onnx._values import Lacking, Value, Varies, as_tensor, without_gradient
 
 
@@ -26,18 +26,23 @@ class Tracer:
 
     def __init__(self, model: ModelProto, counter: Any, problems: list[Exception] | None = None) -> None:
         self.model, self.counter, self.problems = model, counter, problems
-        self.functions = {(function.domain, function.name): function for function in model.functions}
+        self.functions = functions_of(model)
         self.draws, self.folder = itertools.count(), Folder()
         nodes = all_nodes(model)
         self.sources, self.unwritten = Sources(nodes), unwritten_views(nodes)
         self.padding: Mapping[str, int] = {}
         """For some tables, the row that gets no gradient."""
+        self.padded: set[str] = set()
+        """Those of them whose rows a `Gather` has picked."""
+        self.given: dict[str, Value] = {}
+        """The model's inputs and initializers."""
         self.without_detach = False
         """Whether the user has said that the source did nothing to its gradients."""
 
     def trace(self, values: Mapping[str, Value]) -> list[Value | None]:
         """The model's outputs, given its inputs and initializers. One that a problem prevents is None."""
-        scope = Scope(self, ChainMap(dict(values)), opset_of(self.model))
+        self.given = dict(values)
+        scope = Scope(self, ChainMap({}, self.given), opset_of(self.model), _ranks(self.model.graph))
         for node in self.model.graph.node:
             try:
                 scope.visit(node)
@@ -68,14 +73,23 @@ class Scope:
     tracer: Tracer
     values: ChainMap[str, Value]
     opset: int
+    ranks: Mapping[str, int]
+    """Those that the file declares, by the values' names."""
+    rounds: tuple[sw.Tensor, ...] = ()
+    """The index of the round of each enclosing loop."""
     arguments: Mapping[str, AttributeProto] = field(default_factory=dict)
     """The attributes of the call, within a function."""
+    function: str = ""
+    """That function's name."""
+
+    def in_round(self, *index: sw.Tensor) -> Scope:
+        return replace(self, rounds=(*self.rounds, *index))
 
     def call(self, graph: GraphProto, inputs: Sequence[Value]) -> list[Value]:
         """Traces a subgraph."""
         own: dict[str, Value] = {tensor.name: numpy_helper.to_array(tensor) for tensor in graph.initializer}
         own.update(zip((value.name for value in graph.input), inputs, strict=False))
-        inner = replace(self, values=self.values.new_child(own))
+        inner = replace(self, values=self.values.new_child(own), ranks=_ranks(graph))
         return inner._run(graph.node, [output.name for output in graph.output])
 
     def _run(self, nodes: Iterable[NodeProto], outputs: Iterable[str]) -> list[Value]:
@@ -91,7 +105,7 @@ class Scope:
             [self.values[name] if name else None for name in node.input],
             self._attributes(node),
         )
-        if (function := self.tracer.functions.get((node.domain, node.op_type))) is not None:
+        if (function := self.tracer.functions.get((node.domain, node.op_type, node.overload))) is not None:
             outputs = self._inline(function, inputs, attributes)
         elif is_standard(node) and node.op_type in EXPANDED:
             outputs = self._expand(node, inputs, attributes)
@@ -129,11 +143,23 @@ class Scope:
             doubt := doubt_about(node, keeps_shape, self.tracer.unwritten)
         ):
             return without_gradient(output, doubt)
-        if (padding := padding_of(node, self.tracer.padding)) is None:
+        if (padding := self._padding_of(node, inputs)) is None:
             return output
         rows, ids = sw.size(inputs[0], 0), as_tensor(inputs[1])
         is_padding = sw.expand_dims(ids % rows == padding % rows, range(ids.ndim, output.ndim))
         return sw.where(is_padding, sw.stop_gradient(output), output)
+
+    def _padding_of(self, node: NodeProto, inputs: list[Any]) -> int | None:
+        """The row of a `Gather`'s table that gets no gradient, under whatever name the node has the table."""
+        if node.op_type != "Gather":
+            return None
+        if self._attributes(node).get("axis", AttributeProto()).i not in (0, -len(inputs[0].shape)):
+            return None
+        for name, row in self.tracer.padding.items():
+            if self.tracer.given.get(name) is inputs[0]:
+                self.tracer.padded.add(name)
+                return row
+        return noted_padding(node)
 
     def _attributes(self, node: NodeProto) -> dict[str, AttributeProto]:
         pairs = (
@@ -147,7 +173,8 @@ class Scope:
         rule, decoded = RULES[node.op_type], {name: _decode(value) for name, value in attributes.items()}
 
         def apply(inputs: list[Any]) -> list[Value]:
-            outputs = rule(inputs, decoded, opset=self.opset, outputs=len(node.output), scope=self)
+            facts = {"outputs": len(node.output), "rank": self.ranks.get(node.output[0])}
+            outputs = rule(inputs, decoded, opset=self.opset, within=self.function, scope=self, **facts)
             return outputs if isinstance(outputs, list) else [outputs]
 
         # A rule that uses its scope depends on more than its inputs.
@@ -162,9 +189,10 @@ class Scope:
     ) -> list[Value]:
         values = dict(itertools.zip_longest(function.input, inputs[: len(function.input)]))
         arguments = {default.name: default for default in function.attribute_proto} | attributes
-        return Scope(self.tracer, ChainMap(values), opset_of(function, self.opset), arguments)._run(
-            function.node, function.output
-        )
+        # The weights of its subgraphs are among those of the model.
+        visible, opset = ChainMap(values, self.tracer.given), opset_of(function, self.opset)
+        inner = Scope(self.tracer, visible, opset, _ranks(function), self.rounds, arguments, function.name)
+        return inner._run(function.node, function.output)
 
     def _expand(
         self, node: NodeProto, inputs: list[Any], attributes: dict[str, AttributeProto]
@@ -191,6 +219,12 @@ class Scope:
             raise Lacking("inputs or attributes for which the standard has no definition")
         defaults = {name: a.default_value for name, a in schema.attributes.items() if a.default_value.type}
         return self._inline(FunctionProto.FromString(encoded), inputs, defaults | attributes)
+
+
+def _ranks(owner: GraphProto | FunctionProto) -> dict[str, int]:
+    declared = [*owner.value_info, *(owner.output if isinstance(owner, GraphProto) else ())]
+    types = {it.name: it.type.tensor_type for it in declared}
+    return {name: len(it.shape.dim) for name, it in types.items() if it.HasField("shape")}
 
 
 def _type_of(x: Value | None) -> onnx.TypeProto:

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import collections
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 
 from onnx import ModelProto, NodeProto
 
@@ -46,12 +46,9 @@ def is_detach(node: NodeProto) -> bool:
     return node.op_type == "Identity" and "target=torch.ops.aten.detach" in note(node, _CALL)
 
 
-def padding_of(node: NodeProto, given: Mapping[str, int]) -> int | None:
-    """The row of a `Gather`'s table that gets no gradient, if the user or the exporter has named one."""
-    if node.op_type != "Gather":
-        return None
-    noted = [int(row) for row in _embedding_arguments(node)[2:3] if row != "-1"]
-    return given.get(node.input[0], *noted)
+def noted_padding(node: NodeProto) -> int | None:
+    """The row of a `Gather`'s table that gets no gradient, if the exporter has named one."""
+    return next((int(row) for row in _embedding_arguments(node)[2:3] if row != "-1"), None)
 
 
 def _embedding_arguments(node: NodeProto) -> list[str]:

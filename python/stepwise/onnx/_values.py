@@ -67,8 +67,9 @@ def without_gradient(x: sw.Tensor, reason: str) -> sw.Tensor:
 
 
 def as_tensor(value: Value) -> sw.Tensor:
+    """A variable stays one, so that a rule can look its rows up."""
     if not isinstance(value, Partial):
-        return sw.asarray(value)
+        return value if isinstance(value, sw.Variable) else sw.asarray(value)
     return sw.stack(value.items).reshape(value.shape) if value.shape else value.items[0]
 
 

@@ -36,7 +36,7 @@ class Prepared(onnx.backend.base.BackendRep):
             raise UnsupportedModel(map(str, problems))
         fetches = [as_tensor(output) for output in outputs]
         feeds = feeds if any(fetch.graph is not None for fetch in fetches) else {}
-        return tuple((self._session or sw.serial()).compile(fetches).run(feeds).value)
+        return tuple((self._session or sw.serial("a run of an ONNX model")).compile(fetches).run(feeds).value)
 
     def _trace(self, feeds: dict[str, np.ndarray], settings: dict[str, np.ndarray]) -> tuple[list, list]:
         graph = sw.Graph()

@@ -17,6 +17,7 @@ from stepwise._graph import dtypes
 from stepwise._graph.lock import building
 from stepwise._graph.origin import graph_error
 from stepwise.torch import _keyed
+from stepwise.torch._namesakes import Claims
 from stepwise.torch._padding import OldPadding, draws_as_before
 from stepwise.torch._program import UnsupportedModel
 from stepwise.torch._translate.calls import Calls
@@ -89,6 +90,10 @@ def create_the_rest(weights: list[sw.Variable], session: sw.Session, step: Built
             session.compile([it[np.zeros(0, np.int64)] if it.ndim else it for it in missing])
 
 
+def _without_gradient(x: Any) -> Any:
+    return sw.stop_gradient(x) if isinstance(x, sw.Tensor) and x.dtype.kind == "f" else x
+
+
 class Model:
     """A function with the arguments and results of a module's `forward`. Make one with `sw.torch.load`."""
 
@@ -123,6 +128,8 @@ class Model:
         self._by_key = _keyed.ByKey(self.keyed, shapes)
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed
         self._calls = Calls(graph, self._by_key.weights(self.variables), prefix, seed)
+        tensors = {self.variables[name]: it.tensor for name, it in self._tracer.weights.items()}
+        self._claims = Claims(graph, tensors, self._calls)
         self._calls.old_padding = {name: it.first_element for name, it in self._old_padding.items()}
         for name in self._tracer.unsaved:
             self._calls.watch_unsaved(name)
@@ -139,14 +146,25 @@ class Model:
         """What the module would give. Calls share the variables. `training=` sets this call's mode.
 
         A step that uses a call in training mode also updates the module's buffers, such as BatchNorm's.
+        Under `torch.no_grad()` its results have no gradient.
         """
+        import torch
+
         from stepwise.torch._capture.state import in_mode
+
+        has_gradient = torch.is_grad_enabled()
+
+        def add(*given: Any) -> list[Any]:
+            outputs = self._by_key.add(self._calls.add, *given)
+            return outputs if has_gradient else list(map(_without_gradient, outputs))
 
         is_modules_own = "training" in inspect.signature(self._module.forward).parameters
         mode = self._training if is_modules_own else kwargs.pop("training", self._training)
-        with _TRACING, in_mode(self._module, mode), self._halves.widened():
-            add = functools.partial(self._by_key.add, self._calls.add)
-            return self._tracer.call(args, kwargs, add, bool(self.keyed))
+        with _TRACING:
+            self._claims.check_call()
+            self._tracer.follow_changes()
+            with in_mode(self._module, mode), self._halves.widened(), torch.inference_mode(False):
+                return self._tracer.call(args, kwargs, add, bool(self.keyed))
 
     def train(self, mode: bool | None = True) -> Model:
         """Makes later calls train or evaluate in every part, as in PyTorch, without changing the module.
@@ -266,6 +284,7 @@ class Model:
             else:
                 variable = self.graph.variable(prefix + names[0], shape, dtype, first, count)
             variable.trainable = tensor.requires_grad
+            variable._original = tensor
             self.variables |= dict.fromkeys(names, variable)
             if not key:
                 self._watch_padding(names[0], default, first)

@@ -35,7 +35,8 @@ def load_weights(module: M, weights: Mapping[str, Any], *, prefix: str = "") -> 
 
     saved = module.state_dict(keep_vars=True)
     every = [*module.named_parameters(remove_duplicate=False), *module.named_buffers(remove_duplicate=False)]
-    unsaved = [it for it in module.named_buffers(remove_duplicate=False) if it[0] not in saved]
+    # A variable has the weight's own name, which a wrapper may change in the `state_dict`.
+    unsaved = [it for it in every if it[0] not in saved]
     names: dict[int, tuple[torch.Tensor, list[str]]] = {}
     for name, tensor in [*saved.items(), *unsaved]:
         if isinstance(tensor, torch.Tensor):

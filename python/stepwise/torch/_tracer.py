@@ -21,6 +21,7 @@ import stepwise as sw
 from stepwise._graph import dtypes, replicas
 from stepwise._graph.nodes import ambient, setting
 from stepwise.torch._capture.arguments import Flattener, Spec, bind, rebuild, split_example
+from stepwise.torch._capture.attributes import Attributes
 from stepwise.torch._capture.export import Exported, export, for_tracing
 from stepwise.torch._capture.gradients import fused_optimizers
 from stepwise.torch._capture.patches import uncollected
@@ -84,6 +85,25 @@ class Tracer:
             for path, part in module.named_modules()
             if isinstance(part, torch.nn.Embedding | torch.nn.EmbeddingBag) and "weight" in part._parameters
         }
+        self._owners, self._seen = _owners(module), (Attributes(module), self._tracked())
+
+    def follow_changes(self) -> None:
+        """Has the module traced anew if it has changed since, by an attribute, a hook or a frozen weight."""
+        attributes, tracked = self._seen
+        changed = [it for it in attributes.changes(()) if it.rpartition(".")[2] != "training"]
+        owners = _owners(self._module)
+        names = [name for name, _ in self._module.named_parameters(remove_duplicate=False)]
+        if new := sorted(
+            {it for it in (*self._owners, *names) if owners.get(it) is not self._owners.get(it)}
+        ):
+            reason = f"the layers that have the weights {new!s:.300} have changed since it was loaded"
+            raise UnsupportedModel([f"{reason}: load it again, in a new graph"])
+        if changed or tracked != self._tracked():
+            self._exports, self._checked, self._compared = [], {}, set()
+            self._seen = Attributes(self._module), self._tracked()
+
+    def _tracked(self) -> list[bool]:
+        return [it.tensor.requires_grad for it in self.weights.values()]
 
     def call(
         self,
@@ -255,6 +275,17 @@ class Tracer:
         except UnsupportedModel as refusal:
             return refusal.missing
         return []
+
+
+def _owners(module: torch.nn.Module) -> dict[str, torch.nn.Module]:
+    """The part that has each weight, by the weight's name."""
+    return {
+        f"{path}.{name}".lstrip("."): part
+        for path, part in module.named_modules(remove_duplicate=False)
+        for holder in (part._parameters, part._buffers)
+        for name, tensor in holder.items()
+        if tensor is not None
+    }
 
 
 def _binds(module: torch.nn.Module, kwargs: Mapping[str, Any]) -> bool:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -34,22 +35,30 @@ def scan(
     tensors = [as_tensor(x) for x in inputs[opset < 9 :]]
     carries = len(tensors) - num_scan_inputs
 
-    def advance(carry: list[Tensor], rows: list[Tensor]) -> tuple[list[Tensor], list[Tensor]]:
-        results = _call(scope, body, *carry, *rows)
-        return results[:carries], results[carries:]
+    def run(scope: Any, tensors: list[Tensor]) -> list[Tensor]:
+        def advance(scope: Any, carry: list[Tensor], rows: list[Tensor]) -> tuple[list[Tensor], list[Tensor]]:
+            results = _call(scope, body, *carry, *rows)
+            return results[:carries], results[carries:]
 
-    def run(tensors: list[Tensor]) -> list[Tensor]:
         sequences = tensors[carries:]
         for at, axis in enumerate(scan_input_axes):
             sequences[at] = sw.moveaxis(sequences[at], axis, 0)
-        carry, stacks = sw.scan(advance, tensors[:carries], _directed(sequences, scan_input_directions))
+        carry, stacks = _scan(scope, advance, tensors[:carries], _directed(sequences, scan_input_directions))
         stacks = _directed(stacks, scan_output_directions)
         for at, axis in enumerate(scan_output_axes):
             stacks[at] = sw.moveaxis(stacks[at], 0, axis)
         return carry + stacks
 
     # Opset 8 has a batch axis in front of everything.
-    return run(tensors) if opset >= 9 else sw.scan(lambda _, example: (None, run(example)), None, tensors)[1]
+    if opset >= 9:
+        return run(scope, tensors)
+    return _scan(scope, lambda scope, _, example: (None, run(scope, example)), None, tensors)[1]
+
+
+def _scan(scope: Any, advance: Callable[..., Any], first: Any, sequences: list[Tensor]) -> Any:
+    """`sw.scan`, whose function also gets the scope of its round."""
+    rounds = [] if scope.tracer.counter is None else [sw.arange(sw.size(sequences[0], 0))]
+    return sw.scan(lambda carry, x: advance(scope.in_round(*x[1]), carry, x[0]), first, (sequences, rounds))
 
 
 def _directed(sequences: list[Tensor], directions: Ints) -> list[Tensor]:
@@ -61,7 +70,7 @@ def loop(
     count: Scalar | None = None, go: Scalar | None = None, *carry: Tensor, body: GraphProto, scope: Any
 ) -> list[Tensor]:
     def advance(index: Tensor, carry: list[Tensor]) -> tuple[Value, list[Tensor], list[Tensor]]:
-        more, *results = scope.call(body, (index, np.array(True), *carry))
+        more, *results = scope.in_round(index).call(body, (index, np.array(True), *carry))
         tensors = [as_tensor(result) for result in results]
         return more, tensors[: len(carry)], tensors[len(carry) :]
 

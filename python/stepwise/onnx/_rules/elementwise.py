@@ -58,7 +58,7 @@ def identity(x: Value) -> Value:
 @rule("Cast")
 def cast(x: Tensor, *, to: int, saturate: int = 1, round_mode: str = "up") -> Tensor:
     """The last two concern only 8-bit floats."""
-    return x.astype(dtype_of(to))
+    return x if x.dtype == dtype_of(to) else x.astype(dtype_of(to))
 
 
 @rule("CastLike")

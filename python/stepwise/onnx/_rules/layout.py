@@ -89,7 +89,12 @@ def flatten(x: Tensor, *, axis: int = 1) -> Tensor:
 
 
 @rule("Squeeze")
-def squeeze(x: Tensor, axes: Ints | None = None) -> Tensor:
+def squeeze(x: Tensor, axes: Ints | None = None, *, rank: int | None) -> Tensor:
+    if axes is None and None in x.shape and rank != x.ndim - x.shape.count(1):
+        # Unless the file declares that those axes stay, the standard would give a rank that varies.
+        message = "a Squeeze with no axes has met a length that varies, and is 1 here: name its axes"
+        for axis in (axis for axis, length in enumerate(x.shape) if length is None):
+            x = sw.check(sw.size(x, axis) != 1, message, x)
     return sw.squeeze(x, axes)
 
 
@@ -132,9 +137,9 @@ def slice_(
 ) -> Tensor:
     axes, steps = axes or range(len(starts)), steps or [1] * len(starts)
     for axis, start, end, step in zip(axes, starts, ends, steps, strict=True):
-        if isinstance(start, int) and isinstance(end, int):
-            # Going backwards, ONNX moves a start before the first element onto it. Python gives nothing.
-            length = x.shape[axis]
+        # Going backwards, ONNX moves a start before the first element onto it. Python gives nothing.
+        length = x.shape[axis]
+        if isinstance(start, int) and isinstance(end, int) and (length is not None or step > 0 or start > -2):
             x = along(x, axis, slice(start if length is None else max(start, -length), end, step))
         else:
             size, back = sw.size(x, axis), int(step < 0)

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable
 from typing import Any
 
 import stepwise as sw
 from stepwise._ops.base import pure
+from stepwise._ops.winners import greatest_rows
 from stepwise.layers import _inverse_deviation, _nan_if_infinite
 from stepwise.onnx._rules.layout import flatten
 from stepwise.onnx._rules.table import Number, Scalar, Tensor, rule
@@ -30,7 +32,13 @@ def _log_softmax(x: Tensor, axis: int) -> Tensor:
 
 def _register_softmax(op_type: str, function: Callable[[Tensor, int], Tensor]) -> None:
     @rule(op_type)
-    def softmax(x: Tensor, *, axis: int | None = None, opset: int) -> Tensor:
+    def softmax(x: Tensor, *, axis: int | None = None, opset: int, within: str) -> Tensor:
+        if within == "Attention":
+            # It goes on to replace the NaN of a query that may look nowhere, which must spoil no gradient.
+            is_blind = (x == -math.inf).all(-1 if axis is None else axis, keepdims=True)
+            return sw.where(
+                is_blind, math.nan, function(sw.where(is_blind, 0, x), -1 if axis is None else axis)
+            )
         if opset >= 13:
             return function(x, -1 if axis is None else axis)
         return function(flatten(x, axis=1 if axis is None else axis), 1).reshape(sw.shape(x))
@@ -126,7 +134,7 @@ def dropout(
     if scope.tracer.counter is None:
         raise Lacking("training mode, unless it is loaded with a dropout_counter")
     # Exporters give every node the same seed, or none.
-    keys = [scope.tracer.counter, next(scope.tracer.draws)]
+    keys = [scope.tracer.counter, next(scope.tracer.draws), *scope.rounds]
     kept = sw.random.uniform(sw.shape(x), seed=seed, counter=keys) >= ratio
     return [sw.where(kept, x / (1 - ratio), 0).astype(x.dtype), kept]
 
@@ -148,5 +156,4 @@ def pool_bags(
         bags, members = bags[kept], members[kept]
     if mode != "max":
         return (sw.segment_sum if mode == "sum" else sw.segment_mean)(rows[members], bags, count)
-    lengths = sw.segment_sum(sw.ones_like(bags), bags, count)[:, None]
-    return sw.where(lengths > 0, sw.segment_max(rows[members], bags, count), 0)
+    return greatest_rows(rows[members], bags, count)

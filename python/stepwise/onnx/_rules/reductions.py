@@ -13,10 +13,17 @@ from stepwise.onnx._rules.table import Ints, Number, Tensor, along, rule
 def _extreme(x: Tensor, axes: list[int], greatest: bool) -> Tensor:
     if x.dtype.kind == "b":
         return (sw.any if greatest else sw.all)(x, axes, keepdims=True)
-    if any(x.shape[axis] == 0 for axis in axes):
-        ends = (-np.inf, np.inf) if x.dtype.kind == "f" else (np.iinfo(x.dtype).min, np.iinfo(x.dtype).max)
-        return sw.full_like(_sum(x, axes), ends[not greatest])
-    return (sw.max if greatest else sw.min)(x, axes, keepdims=True)
+    ends = (-np.inf, np.inf) if x.dtype.kind == "f" else (np.iinfo(x.dtype).min, np.iinfo(x.dtype).max)
+    return (sw.max if greatest else sw.min)(_not_empty(x, axes, ends[not greatest]), axes, keepdims=True)
+
+
+def _not_empty(x: Tensor, axes: list[int], neutral: float) -> Tensor:
+    """`x`, with a neutral element on each of those axes that has no other."""
+    for axis in (axis % x.ndim for axis in axes if not x.shape[axis]):
+        lengths = list(sw.shape(x))
+        lengths[axis] = 1 if x.shape[axis] == 0 else sw.astype(lengths[axis] == 0, "int64")
+        x = sw.concatenate([x, sw.full(lengths, neutral, x.dtype)], axis)
+    return x
 
 
 def _sum(x: Tensor, axes: list[int]) -> Tensor:
@@ -30,8 +37,8 @@ def _length(x: Tensor, axes: list[int]) -> Tensor:
 
 
 def _log_sum_exp(x: Tensor, axes: list[int]) -> Tensor:
-    is_empty = any(x.shape[axis] == 0 for axis in axes)
-    return sw.log(_sum(x, axes)) if is_empty else sw.logsumexp(x, axes, keepdims=True)
+    floats = x if x.dtype.kind == "f" else x.astype("float64")
+    return sw.logsumexp(_not_empty(floats, axes, -np.inf), axes, keepdims=True)
 
 
 def _register(op_type: str, reduce: Callable[[Tensor, list[int]], Tensor]) -> None:

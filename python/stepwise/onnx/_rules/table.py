@@ -2,7 +2,8 @@
 
 A rule is a function. It takes the node's inputs by position and its attributes by name, so an attribute that
 a later opset made an input needs one parameter for both. An annotation below says in what form it wants an
-operand. It may also ask for `opset`, for the number of `outputs`, and for the `scope` that it is traced in.
+operand. It may also ask for `opset`, for the number of `outputs`, for the `rank` that the file declares for
+the first, if any, for the name of the function that it is `within`, and for the `scope` that it is traced in.
 """
 
 from __future__ import annotations

@@ -6,7 +6,7 @@ from typing import Any
 
 import stepwise as sw
 from stepwise._graph.tensor import transferred
-from stepwise.torch._translate.rules.indexing import first_greatest
+from stepwise._ops.winners import greatest_rows
 from stepwise.torch._translate.rules.table import (
     Call,
     Tensor,
@@ -67,11 +67,7 @@ def embedding_bag(
         lengths = sw.segment_sum(sw.ones_like(bags), bags, count)
     rows = rows_of(table, ids)
     if mode == _MAX:
-        width = sw.size(rows, 1)
-        cells = (bags[:, None] * width + sw.arange(width)).ravel()
-        # An empty bag picks the last element, which is the padding's zero.
-        winners = first_greatest(rows.ravel(), cells, count * width)
-        return [sw.pad(rows.ravel(), [(0, 1)])[winners].reshape(count, width)]
+        return [greatest_rows(rows, bags, count)]
     sums = transferred(sw.segment_sum(rows if weights is None else rows * weights[:, None], bags, count))
     return [sums if mode == _SUM else sums / lengths.clip(1).astype(sums.dtype)[:, None]]
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import Any
 
 import stepwise as sw
+from stepwise._ops.winners import first_greatest
 from stepwise.torch._translate.rules.table import (
     Tensor,
     Unsupported,
@@ -115,13 +116,6 @@ def scatter(x: Tensor, dim: int, ids: Tensor, source: Any) -> Tensor:
 @rule("scatter_add")
 def scatter_add(x: Tensor, dim: int, ids: Tensor, source: Tensor) -> Tensor:
     return sw.scatter_add(x.ravel(), *_scattered(x, dim, ids, source)).reshape(sw.shape(x))
-
-
-def first_greatest(values: Tensor, segments: Tensor, count: Any) -> Tensor:
-    """For each segment of a vector, the position of its first greatest value, or -1 if it has none."""
-    # Of duplicate ids the last wins, so the values are written in ascending order, and equal ones last first.
-    order = sw.size(values, 0) - 1 - sw.argsort(sw.flip(values))
-    return sw.scatter(sw.full([count], -1, "int64"), segments[order], order)
 
 
 @rule("scatter_reduce.two")

@@ -1,0 +1,90 @@
+"""Values and declarations that could be taken for others are converted faithfully, or refused."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import stepwise as sw
+
+
+@pytest.fixture
+def session():
+    with sw.serial() as session:
+        yield session
+
+
+@pytest.mark.parametrize("first", [False, True])
+def test_declarations_that_disagree_on_trainable_must_be_settled_before_an_optimizer_chooses(first):
+    g = sw.Graph()
+    table, head = g.variable("table", (2,), trainable=first), g.variable("head", (2,))
+    assert g.variable("table", (2,), trainable=not first) is table
+    sw.optim.SGD(1).minimize(head.sum())
+    sw.optim.SGD(1).minimize(loss := (table + head).sum(), [head])
+    with pytest.raises(sw.GraphError, match=f"trainable={first}, and was declared again"):
+        sw.optim.SGD(1).minimize(loss)
+    table.trainable = not first
+    with sw.serial() as session:
+        session.compile(updates=sw.optim.SGD(1).minimize(loss)).run()
+        assert session.read(table).any() != first
+
+
+@pytest.mark.parametrize("causal", [False, True])
+@pytest.mark.parametrize("dtype", ["float32", "int64"])
+def test_a_mask_that_may_be_meant_to_be_added_fails_the_step(session, dtype, causal):
+    x, mask, looks = (
+        sw.asarray([[2.0], [4.0], [6.0]]),
+        sw.Graph().input("mask", (3, 3), dtype),
+        np.tri(3, dtype=int),
+    )
+    step = session.compile(sw.nn.attention(0 * x, x, x, mask, causal=causal))
+    np.testing.assert_allclose(step.run({mask: looks}).value.ravel(), [2, 3, 4])
+    for additive in np.where(looks, 0, -np.inf if dtype == "float32" else -10_000), 0 * looks:
+        with pytest.raises(sw.StepFailed, match="mask == 0"):
+            step.run({mask: additive})
+
+
+@pytest.mark.parametrize(
+    ("value", "reason"),
+    [(np.array([1e300, 0]), "do not fit"), (np.ma.array([1, 2], "f", mask=[0, 1]), "masked")],
+)
+def test_no_way_in_takes_an_array_that_it_would_change(session, value, reason):
+    g = sw.Graph()
+    v, x = g.variable("v", (2,)), g.input("x", (2,))
+    ways = [
+        lambda: session.write(v, value),
+        lambda: v.assign(value),
+        lambda: g.variable("w", (2,), init=value),
+        lambda: session.compile(x + 0).run({x: value}),
+    ]
+    for way in ways:
+        with pytest.raises(sw.Error, match=reason):
+            way()
+    session.write(v, np.ma.array([np.inf, 1e-300]))
+    assert session.compile([v, sw.minimum(v, 1e300)]).run().value[1].tolist() == [np.inf, 0]
+
+
+@pytest.mark.parametrize("kind", ["assign", "add", "scatter_assign", "scatter_add"])
+def test_an_integer_that_does_not_fit_its_variable_fails_the_step(session, kind):
+    g = sw.Graph()
+    v, x = g.variable("v", (1,), "int32"), g.input("x", (), "int64")
+    with sw.when(g.input("applies", (), "bool")):
+        step = session.compile(updates=getattr(v, kind)(*[[0]] * ("scatter" in kind), x))
+    step.run({x: -(2**31), "applies": True})
+    step.run({x: 2**32 + 3, "applies": False})
+    with pytest.raises(sw.StepFailed, match="'v' does not fit in int32"):
+        step.run({x: 2**32 + 3, "applies": True})
+    assert session.read(v) == [-(2**31)]
+
+
+@pytest.mark.parametrize("parts", [1, 2])
+def test_a_bag_of_integers_keeps_its_weights_whole(session, parts):
+    table = sw.Graph().variable("t", (2, 1), "int32", [[1], [3]], shards=2)
+    bags = sw.nn.embedding_bag(table, [[0, 1]], weights=np.array([[0.5, 0.25]]), parts=parts)
+    assert session.compile(bags).run().value == [[1.25]]
+
+
+def test_arrows_booleans_can_be_fed_unless_one_is_null(session):
+    step = session.compile(~sw.Graph().input("x", (None,), "bool"))
+    assert step.run({"x": pa.array([True, False])}).value.tolist() == [False, True]
+    with pytest.raises(sw.StepFailed, match="input 'x'"):
+        step.run({"x": pa.array([True, None])})

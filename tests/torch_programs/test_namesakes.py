@@ -1,0 +1,34 @@
+"""What a loaded module's variables stand for. Plain objects are its tensors, so this needs no PyTorch."""
+
+from types import SimpleNamespace
+
+import pytest
+
+import stepwise as sw
+from stepwise.torch._namesakes import Claims
+
+
+def load(g, tensor, name="w"):
+    """The variable, the claims and the result of one call."""
+    variable = g.variable(name, ())
+    variable._original, result = tensor, variable + 1
+    calls = SimpleNamespace(spans=lambda: [range(result._node, result._node + 1)])
+    return variable, Claims(g, {variable: tensor}, calls), result
+
+
+def test_two_modules_do_not_share_a_variable_by_its_name():
+    g, tensor = sw.Graph(), SimpleNamespace(requires_grad=True)
+    (_, first, users), (_, second, items) = load(g, SimpleNamespace(requires_grad=True)), load(g, tensor)
+    with sw.serial() as session:
+        session.compile(users), session.compile(items + load(g, tensor)[2]), second.check_call()
+        for mixed in first.check_call, lambda: session.compile(users + items):
+            with pytest.raises(sw.GraphError, match="different prefixes"):
+                mixed()
+
+
+def test_a_variable_is_frozen_with_its_parameter_unless_that_is_for_another_load():
+    g, tensor = sw.Graph(), SimpleNamespace(requires_grad=True)
+    student = load(g, tensor)[0]
+    tensor.requires_grad = False
+    assert not student.trainable
+    assert not load(g, tensor, "teacher")[0].trainable and student.trainable

@@ -1,0 +1,104 @@
+"""A call is of the module as it is then, with or without gradients, and of no other module."""
+
+from collections import OrderedDict
+
+import numpy as np
+import pytest
+import torch
+from idioms import run
+from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
+
+import stepwise as sw
+
+IDS = torch.tensor([1, 2, 3])
+
+
+class Ranker(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.items, self.top, self.temperature = nn.Embedding(8, 2), nn.Linear(2, 1), 1.0
+
+    def forward(self, ids):
+        return self.top(self.items(ids))[:, 0] / self.temperature
+
+
+def trained_by(loss):
+    with sw.serial() as session:
+        before = {name: session.read(it) for name, it in loss.graph.variables.items()}
+        session.compile(updates=sw.optim.SGD(1).minimize(loss)).run()
+        return {name for name, value in before.items() if (session.read(name) != value).any()}
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda it: setattr(it, "temperature", 2.0),
+        lambda it: it.items.register_forward_hook(lambda _, __, rows: rows * 3),
+        lambda it: it.top.register_forward_pre_hook(lambda _, rows: rows[0].relu()),
+    ],
+)
+def test_a_call_follows_a_change_of_the_module(change):
+    model = sw.torch.load(module := Ranker(), IDS, sw.Graph())
+    earlier, expected = model(IDS), module(IDS).detach()
+    change(module)
+    np.testing.assert_allclose(run([earlier, model(IDS)]), [expected, module(IDS).detach()], atol=1e-5)
+
+
+def test_a_module_that_has_not_changed_is_not_traced_again():
+    model = sw.torch.load(module := Ranker(), IDS, sw.Graph())
+    model(IDS), model(IDS, training=False)
+    exports = model._tracer._exports
+    module.eval()(IDS), model(IDS)
+    assert model._tracer._exports is exports
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_weight_may_be_frozen_or_thawed_after_the_load(is_frozen):
+    (module := Ranker()).items.requires_grad_(is_frozen)
+    model = sw.torch.load(module, IDS, sw.Graph())
+    module.items.requires_grad_(not is_frozen)
+    assert ("items.weight" in trained_by(model(IDS).sum())) != is_frozen
+
+
+def test_a_module_may_be_frozen_to_be_loaded_again_as_its_own_teacher():
+    student = sw.torch.load(module := Ranker(), IDS, g := sw.Graph())
+    teacher = sw.torch.load(module.requires_grad_(False), IDS, g, prefix="teacher.")
+    assert trained_by((student(IDS) + teacher(IDS)).sum()) == set(student.variables)
+
+
+def test_a_new_layer_is_refused():
+    model = sw.torch.load(module := Ranker(), IDS, sw.Graph())
+    module.top = nn.Linear(2, 1)
+    with pytest.raises(sw.torch.UnsupportedModel, match=r"top\.weight.*load it again"):
+        model(IDS)
+
+
+@pytest.mark.parametrize("block", [torch.no_grad, torch.inference_mode])
+def test_a_call_without_gradients_passes_none(block):
+    g = sw.Graph()
+    student, teacher = (sw.torch.load(Ranker(), IDS, g, prefix=it) for it in ("", "teacher."))
+    with block():
+        targets = teacher(IDS, training=False)
+    assert trained_by(sw.nn.mean_squared_error(student(IDS), targets)) == set(student.variables)
+
+
+@pytest.mark.filterwarnings("ignore:.*initializer")
+def test_two_modules_do_not_share_weights_by_their_names():
+    first = sw.torch.load(Ranker(), IDS, g := sw.Graph())
+    users = first(IDS)
+    items = sw.torch.load(module := Ranker(), IDS, g)(IDS)
+    run(users), run(items), run(items + sw.torch.load(module, IDS, g)(IDS))
+    for mixed in lambda: first(IDS), lambda: run(users + items):
+        with pytest.raises(sw.GraphError, match="different prefixes"):
+            mixed()
+
+
+def test_a_layer_that_its_state_dict_renames_is_served():
+    def make():
+        return nn.Sequential(OrderedDict(top=checkpoint_wrapper(nn.Linear(4, 1))))
+
+    model, x = sw.torch.load(module := make(), torch.ones(2, 4), sw.Graph()), torch.randn(2, 4)
+    with sw.serial() as session:
+        weights = {it.name: session.read(it) for it in model.variables.values()}
+    assert sw.torch.load_weights(make(), weights)(x).equal(module(x))
