@@ -1,10 +1,11 @@
 //! What many people's workspaces together cost the masters.
 
+use stepwise_protocol::control::Report;
 use stepwise_protocol::{StepNumber, WorkspaceId};
 use stepwise_tensor::Tensor;
 
 use super::long_turns::{add_workspaces, adding_to_all, open_with, work_of};
-use super::world::{Client, World, seconds};
+use super::world::{Client, PARAMETER, World, seconds};
 
 const MIB: usize = 1 << 20;
 
@@ -48,4 +49,21 @@ fn idle_workspaces_are_not_gone_through_at_every_tick() {
     world.pass(seconds(10));
     let looks_at_a_shard = work_of(|| world.pass(seconds(10))) / (60 * 800);
     assert!((1..25).contains(&looks_at_a_shard), "{looks_at_a_shard}, where a busy workspace has 100");
+}
+
+#[test]
+fn a_rescue_that_must_begin_again_waits_for_no_nap() {
+    let (mut world, _) = sixty_workspaces(2);
+    world.elect();
+    world.pass(seconds(10));
+    world.fails_last_passes = true;
+    world.report(PARAMETER, Report::Leaving);
+    // As a million idle copies would.
+    let cx = &mut world.coordinator.cx;
+    assert!(cx.upkeep.book_nap(cx.now, 1_000_000) > Some(cx.now + seconds(15)));
+    world.pass(seconds(3));
+    assert!(!world.agents[PARAMETER].is_released);
+    world.fails_last_passes = false;
+    world.pass(seconds(3));
+    assert!(world.agents[PARAMETER].is_released);
 }

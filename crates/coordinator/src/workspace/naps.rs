@@ -48,7 +48,10 @@ impl Workspace {
         }
         match self.naps.present.take() {
             Some(nap) if cx.now < nap.end => cx.upkeep.cancel_nap(nap.work),
-            None if self.is_idle() && self.shards.reviewed_at() >= self.naps.grew_at => {
+            None if self.is_idle()
+                && self.shards.reviewed_at() >= self.naps.grew_at
+                && !self.is_on_notice(cx) =>
+            {
                 let work = WORK_OF_A_TICK + self.shards.copy_count();
                 self.naps.present = cx.upkeep.book_nap(cx.now, work).map(|end| Nap { end, work });
             }
@@ -60,6 +63,11 @@ impl Workspace {
     /// Whether it has a session, or has had one lately.
     pub fn is_in_use(&self, now: Duration) -> bool {
         now - self.naps.used_at < RETURN_AWAITED
+    }
+
+    /// Rule: a rescue waits for no nap, even if a review has found nothing that it can do yet.
+    fn is_on_notice(&self, cx: &Context) -> bool {
+        self.shards.holders().any(|machine| cx.members.notice(machine).is_some())
     }
 
     fn is_idle(&self) -> bool {

@@ -17,6 +17,7 @@ use stepwise_program::{MachineId, Place, TaskId};
 use stepwise_protocol::control::{
     Abort, ChoreError, ChoreOutput, Command, Host, NewEpoch, Report, RoundTrip, Welcome,
 };
+use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::step::Failure;
 use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
 
@@ -64,6 +65,8 @@ pub struct Agent {
     change_counts: BTreeMap<ClusterId, BTreeMap<WorkspaceId, ChangeCount>>,
     tasks: Vec<TaskState>,
     parts: BTreeMap<PlanId, Part>,
+    /// How many of those have each peer. A drain installs a plan for every shard, so no command may go through them all.
+    plans_by_peer: BTreeMap<MachineId, usize>,
     kept_plans: KeptPlans,
     staging: BTreeMap<StepKey, Staging>,
     /// The plan of the last launch, and how many in a row it has had.
@@ -88,6 +91,7 @@ impl Agent {
             change_counts: BTreeMap::new(),
             tasks,
             parts,
+            plans_by_peer: BTreeMap::new(),
             kept_plans: KeptPlans::default(),
             staging,
             streak: Default::default(),
@@ -189,7 +193,7 @@ impl Agent {
     }
 
     fn plan_peers(&self) -> BTreeSet<MachineId> {
-        self.parts.values().flat_map(|part| part.plan.peers.iter().copied()).collect()
+        self.plans_by_peer.keys().inspect(|_| count_work(1)).copied().collect()
     }
 
     /// A leader has accepted the machine. False if it seems a deposed one, which must be told
@@ -236,6 +240,7 @@ impl Agent {
                 self.kept_plans.keep(workspace, stamp, self.id(), plan);
             }
         }
+        self.plans_by_peer.clear();
         self.relaying = Relaying::default();
         self.staging.clear();
         self.depot.clear();
@@ -457,7 +462,10 @@ impl Agent {
 
 #[cfg(test)]
 mod tests {
+    use stepwise_program::MachinePlan;
     use stepwise_protocol::Epoch;
+    use stepwise_protocol::control::{Install, InstalledPart};
+    use stepwise_protocol::coverage::take_work;
 
     use super::*;
 
@@ -480,6 +488,26 @@ mod tests {
             AgentOutput::Leader(Report::Progress(_, change_counts)) => Some(change_counts),
             _ => None,
         })
+    }
+
+    #[test]
+    fn the_streams_of_a_drain_cost_an_agent_work_in_proportion_to_their_number() {
+        const STREAMS: u64 = 2000;
+        let (mut agent, peer) = (Agent::new([]), |id: u64| MachineId((id % 2) as _));
+        take_work();
+        for id in 0..STREAMS {
+            let plan = MachinePlan { peers: vec![peer(id)], ..MachinePlan::default() };
+            let (plan, (variables, addresses, stamp)) =
+                (InstalledPart::Whole(plan.into()), Default::default());
+            let install = Install { workspace: WORKSPACE, id: PlanId(id), variables, plan, addresses, stamp };
+            agent.command(Command::Install(Box::new(install)));
+            assert!(agent.peers().contains(&peer(id)));
+        }
+        for id in 0..STREAMS {
+            agent.command(Command::Uninstall(WORKSPACE, PlanId(id)));
+            assert_eq!(agent.peers(), (id + 1..STREAMS).take(2).map(peer).collect());
+        }
+        assert!((STREAMS..=4 * STREAMS).contains(&take_work()));
     }
 
     #[test]

@@ -53,7 +53,7 @@ impl Agent {
     pub fn heartbeat(&mut self, mut health: Health, is_regular: bool) -> Vec<Report> {
         health.unreachable.retain(|&peer| self.reports_link_to(peer));
         health.stalled.retain(|&peer| self.reports_link_to(peer));
-        health.silences.retain(|(peer, _)| self.parts.values().any(|part| part.plan.peers.contains(peer)));
+        health.silences.retain(|(peer, _)| self.plans_by_peer.contains_key(peer));
         health.slow_link = self.echoes.slow_link();
         let has_fault = !health.unreachable.is_empty()
             || !health.stalled.is_empty()
@@ -80,6 +80,6 @@ impl Agent {
 
     /// Whether the leader should hear of trouble on the link to a peer. No step needs a link that carries only heartbeats.
     pub fn reports_link_to(&self, peer: MachineId) -> bool {
-        self.relaying.peers().all(|other| other != peer) || self.plan_peers().contains(&peer)
+        self.relaying.peers().all(|other| other != peer) || self.plans_by_peer.contains_key(&peer)
     }
 }

@@ -75,6 +75,8 @@ impl Agent {
         let exchanges_rows = plan.agent.instructions.iter().any(|it| matches!(it.action, Action::Route(_)));
         self.executor.install(id, hand_over(&mut plan.agent), variables);
         let riders = plan.riders.iter().map(|&(to, edge, lead)| ((to, edge), lead as usize)).collect();
+        self.take_part(id);
+        plan.peers.iter().for_each(|&peer| *self.plans_by_peer.entry(peer).or_default() += 1);
         self.parts.insert(
             id,
             Part {
@@ -92,8 +94,18 @@ impl Agent {
 
     pub(super) fn uninstall(&mut self, plan: PlanId) {
         self.executor.uninstall(plan);
-        let tasks = self.parts.remove(&plan).into_iter().flat_map(|part| part.tasks);
+        let tasks = self.take_part(plan).into_iter().flat_map(|part| part.tasks);
         self.outputs.extend(tasks.map(|(task, _)| AgentOutput::TaskLater(task, ToTask::Uninstall(plan))));
+    }
+
+    fn take_part(&mut self, plan: PlanId) -> Option<Part> {
+        let part = self.parts.remove(&plan)?;
+        for &peer in &part.plan.peers {
+            if let Some(plans @ 2..) = self.plans_by_peer.remove(&peer) {
+                self.plans_by_peer.insert(peer, plans - 1);
+            }
+        }
+        Some(part)
     }
 
     pub(super) fn launch(&mut self, launch: Launch, feeds: Vec<Tensor>) {

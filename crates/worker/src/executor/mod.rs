@@ -135,7 +135,7 @@ impl Executor {
     pub fn uninstall(&mut self, plan: PlanId) {
         self.tables.remove(&plan);
         self.scratch = Scratch::default();
-        self.memory.iter_mut().for_each(|memory| memory.keep_programs(|other| *other != plan));
+        self.memory.iter_mut().for_each(|memory| memory.forget_program(plan));
         self.schedule.keep_only(|plan| self.tables.contains_key(plan));
         self.drop_stale_registers();
     }
@@ -188,7 +188,7 @@ impl Executor {
         self.standings.values_mut().for_each(|standing| standing.open = false);
         self.tables.clear();
         self.scratch = Scratch::default();
-        self.memory.iter_mut().for_each(|memory| memory.keep_programs(|_| false));
+        self.memory.iter_mut().for_each(|memory| memory.forget_programs());
         self.schedule.keep_only(|_| false);
         self.recorder.clear();
         self.drop_stale();

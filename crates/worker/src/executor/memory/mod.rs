@@ -144,6 +144,11 @@ impl Memory {
         self.measured = 0..0;
     }
 
+    pub fn forget_program(&mut self, plan: PlanId) {
+        self.programs.remove(&plan);
+        self.measured = 0..0;
+    }
+
     pub fn note_buffers(&mut self, bytes_by_tenant: BTreeMap<u32, usize>) {
         self.buffers = bytes_by_tenant;
     }
@@ -152,8 +157,8 @@ impl Memory {
         self.budget.has_room_for(bytes)
     }
 
-    pub fn keep_programs(&mut self, is_installed: impl Fn(&PlanId) -> bool) {
-        self.programs.retain(|plan, _| is_installed(plan));
+    pub fn forget_programs(&mut self) {
+        self.programs.clear();
         self.measured = 0..0;
     }
 
