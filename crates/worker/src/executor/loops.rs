@@ -20,6 +20,9 @@ use super::run::Run;
 use super::table::Table;
 use super::{Event, Executor, RunId, Shards};
 
+/// An instruction gives this many turns in a row to an earlier step of its plan, and then takes one.
+const TURNS_GIVEN_IN_A_PLAN: u8 = 15;
+
 /// An instruction that has its inputs and has not ended.
 pub(super) struct Unfinished {
     pub run_id: RunId,
@@ -27,8 +30,8 @@ pub(super) struct Unfinished {
     pub work: Work,
     /// If its step is being traced: the trace, the bytes of its inputs, and when it began.
     pub traced: Option<(TraceId, usize, i64)>,
-    /// Whether it gave its last turn to an earlier step.
-    pub gave_way: bool,
+    /// How many of its turns in a row it has given to earlier steps.
+    pub turns_given: u8,
 }
 
 pub(super) enum Work {
@@ -84,8 +87,8 @@ impl Unfinished {
 impl Executor {
     /// Runs a slice of the instruction whose turn it is.
     pub(super) fn advance_loop(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
-        let workspace_of = |run_id| self.runs.get(run_id).map(|run| run.key.workspace);
-        let Some(mut turn) = take_next(&mut self.loops, workspace_of) else { return };
+        let kin_of = |run_id| self.runs.get(run_id).map(|run| (run.key.workspace, run.claim.plan)).unzip();
+        let Some(mut turn) = take_next(&mut self.loops, kin_of) else { return };
         let run = self.runs.get(turn.run_id).expect("a loop ends with its run");
         let table = &run.table;
         let instruction = &table.instructions[turn.instruction as usize];
@@ -172,19 +175,24 @@ impl Executor {
 /// The instruction that has waited longest, unless it gives its turn to the earliest step of its workspace, as it does every other time.
 ///
 /// Later steps may have to wait for that one, so however many there are, it keeps over half of their turns. Other workspaces lose none.
-fn take_next<W: PartialEq>(
+/// A step nearly always has to wait for the earlier ones of its own plan, so it gives those nearly all its other turns.
+fn take_next<W: PartialEq, P: PartialEq>(
     loops: &mut VecDeque<Unfinished>,
-    workspace_of: impl Fn(RunId) -> W,
+    workspace_and_plan_of: impl Fn(RunId) -> (W, P),
 ) -> Option<Unfinished> {
     let first = loops.front()?;
+    let (workspace, plan) = workspace_and_plan_of(first.run_id);
     let is_earlier = |other: &Unfinished| {
-        !first.gave_way
-            && other.run_id < first.run_id
-            && workspace_of(other.run_id) == workspace_of(first.run_id)
+        other.run_id < first.run_id
+            && match first.turns_given {
+                0 => workspace_and_plan_of(other.run_id).0 == workspace,
+                1..TURNS_GIVEN_IN_A_PLAN => workspace_and_plan_of(other.run_id).1 == plan,
+                _ => false,
+            }
     };
     let earliest =
         (1..loops.len()).filter(|&place| is_earlier(&loops[place])).min_by_key(|&place| loops[place].run_id);
-    loops[0].gave_way = earliest.is_some();
+    loops[0].turns_given = earliest.map_or(0, |_| loops[0].turns_given + 1);
     loops.swap(0, earliest.unwrap_or(0));
     loops.pop_front()
 }
@@ -201,20 +209,28 @@ fn transient(instruction: &Instruction, message: &str) -> Failure {
 mod tests {
     use super::*;
 
+    fn endless(run_id: RunId) -> Unfinished {
+        Unfinished { run_id, instruction: 0, work: Work::Kernel(Vec::new()), traced: None, turns_given: 0 }
+    }
+
+    #[test]
+    fn thirty_later_steps_of_its_plan_hardly_slow_the_earliest_and_none_starves() {
+        let (mut loops, mut turns) = ((0..=30).map(endless).collect(), [0; 31]);
+        for _ in 0..32_000 {
+            let turn = take_next(&mut loops, |_| ((), ())).unwrap();
+            turns[turn.run_id as usize] += 1;
+            loops.push_back(turn);
+        }
+        assert!(turns[0] >= 29_900 && turns.iter().all(|&count| count >= 30), "{turns:?}");
+    }
+
     #[test]
     fn the_earliest_step_keeps_half_of_its_workspaces_turns_and_starves_nobody() {
         for steps in 2..16 {
             // The last step is another workspace's.
-            let endless = |run_id| Unfinished {
-                run_id,
-                instruction: 0,
-                work: Work::Kernel(Vec::new()),
-                traced: None,
-                gave_way: false,
-            };
             let (mut loops, mut turns) = ((0..=steps).map(endless).collect(), vec![0; steps as usize + 1]);
             for _ in 0..1000 * (steps + 1) {
-                let turn = take_next(&mut loops, |run_id| run_id == steps).unwrap();
+                let turn = take_next(&mut loops, |run_id| (run_id == steps, run_id)).unwrap();
                 turns[turn.run_id as usize] += 1;
                 loops.push_back(turn);
             }

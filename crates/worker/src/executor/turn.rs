@@ -192,7 +192,7 @@ impl Turn<'_> {
                     instruction: index,
                     work,
                     traced,
-                    gave_way: false,
+                    turns_given: 0,
                 }),
                 Started::Asked => {}
             }
