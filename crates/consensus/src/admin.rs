@@ -36,6 +36,8 @@ pub enum Role {
     Leader,
     /// It votes.
     Follower,
+    /// It runs, but its disk does not answer, so it can acknowledge nothing.
+    DiskHangs,
     /// It has been admitted, and does not vote yet.
     CatchingUp,
     /// It waits to be admitted, or for the others to compare logs.
@@ -211,6 +213,7 @@ fn describe(discovery: &Discovery, address: String) -> Member {
     };
     let role = match &running.voters[..] {
         _ if running.leads => Role::Leader,
+        _ if running.is_disk_stalled => Role::DiskHangs,
         [voters] if voters.contains(&peer_status.incarnation) => Role::Follower,
         _ => Role::CatchingUp,
     };

@@ -104,6 +104,7 @@ impl<M: Machine> Incarnation<M> {
             voters: membership.get_joint_config().clone(),
             last_index: metrics.last_log_index,
             version: self.replica.version(),
+            is_disk_stalled: self.writer.delay() >= OUT_OF_TOUCH,
         }
     }
 }

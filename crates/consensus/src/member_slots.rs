@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use openraft::alias::SerdeInstantOf;
+use openraft::alias::{LogIdOf, SerdeInstantOf};
 use openraft::{ChangeMembers, Instant, LogIdOptionExt, Precondition, TokioInstant};
 
 use crate::incarnation::{Incarnation, is_recent, leads};
@@ -16,8 +16,8 @@ use crate::{Error, Machine, Result};
 
 /// A learner this few entries behind holds up no commit for long.
 const CAUGHT_UP_ENTRIES: u64 = 256;
-/// Time for a few heartbeats.
-const ROLL_CALL: Duration = Duration::from_millis(500);
+/// Before a master is removed, most of the others must have stored a new entry within this long of its commit.
+const ROLL_CALL: Duration = Duration::from_secs(1);
 /// A change that takes longer has probably lost its quorum. If it commits later, no harm is done.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -45,20 +45,30 @@ pub(crate) async fn add<M: Machine>(incarnation: &Incarnation<M>, address: Strin
     change(incarnation, &metrics, vec![ChangeMembers::AddNodes(vacancy)]).await
 }
 
-/// A change that the remaining voters cannot commit would stop the cluster, so they must first answer anew.
+/// A change that the remaining voters cannot commit would stop the cluster, so they must first store a new entry. Heartbeats
+/// would not do, since they need no disk.
 pub(crate) async fn remove<M: Machine>(incarnation: &Incarnation<M>, address: &str) -> Result<()> {
+    let before = incarnation.metrics();
+    incarnations_at(&before, address)?;
+    change(incarnation, &before, Vec::new()).await?;
     let asked = TokioInstant::now();
-    tokio::time::sleep(ROLL_CALL).await;
-    let metrics = incarnation.metrics();
-    let answered =
-        |id: &&IncarnationId| **id == incarnation.id || heard(&metrics, **id).is_some_and(|at| *at > asked);
-    let leaving = incarnations_at(&metrics, address)?;
-    let staying = &voters(&metrics) - &leaving;
-    if staying.iter().filter(answered).count() * 2 <= staying.len() {
-        return Err(Error::refused(format!(
-            "without {address}, too few masters would be left to form a quorum"
-        )));
-    }
+    let (metrics, staying, leaving) = loop {
+        let metrics = incarnation.metrics();
+        let leaving = incarnations_at(&metrics, address)?;
+        let staying = &voters(&metrics) - &leaving;
+        let has_stored = |id: &&IncarnationId| matched(&metrics, **id).index() > before.last_log_index;
+        if metrics.membership_config.log_id() != before.membership_config.log_id()
+            && staying.iter().filter(has_stored).count() * 2 > staying.len()
+        {
+            break (metrics, staying, leaving);
+        }
+        if asked.elapsed() > ROLL_CALL {
+            return Err(Error::refused(format!(
+                "without {address}, too few masters would be left to form a quorum"
+            )));
+        }
+        tokio::time::sleep(ROLL_CALL / 50).await;
+    };
     change(
         incarnation,
         &metrics,
@@ -107,8 +117,13 @@ fn heard(metrics: &Metrics, id: IncarnationId) -> Option<SerdeInstantOf<Types>> 
     *metrics.heartbeat.as_ref()?.get(&id)?
 }
 
+/// The last entry that a member is known to have stored.
+fn matched(metrics: &Metrics, id: IncarnationId) -> Option<LogIdOf<Types>> {
+    *metrics.replication.as_ref()?.get(&id)?
+}
+
 fn has_caught_up(metrics: &Metrics, id: IncarnationId) -> bool {
-    let matched = metrics.replication.as_ref().and_then(|progress| *progress.get(&id)?);
+    let matched = matched(metrics, id);
     is_recent(heard(metrics, id))
         && matched >= *metrics.membership_config.log_id()
         && matched.next_index() + CAUGHT_UP_ENTRIES > metrics.last_log_index.unwrap_or(0)

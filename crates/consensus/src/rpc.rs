@@ -109,6 +109,9 @@ pub(crate) struct Running {
     pub last_index: Option<u64>,
     /// The version that its log has reached.
     pub version: u16,
+    /// Whether a write of its log is taking too long for it to count as a voter.
+    #[serde(default)]
+    pub is_disk_stalled: bool,
 }
 
 impl PeerStatus {

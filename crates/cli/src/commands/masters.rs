@@ -107,6 +107,7 @@ fn row(member: Member) -> [String; 4] {
     let role = match member.role {
         Role::Leader => "leader",
         Role::Follower => "follower",
+        Role::DiskHangs => "DISK HANGS",
         Role::CatchingUp => "catching up",
         Role::Waiting => "waiting",
         Role::Unreachable => "UNREACHABLE",

@@ -96,7 +96,15 @@ fn disks_of_an_earlier_history_id_count_as_empty() {
 fn a_incarnation_gives_up_on_proof_and_never_on_silence() {
     let members = vec![(1, "a".into()), (2, "b".into()), (3, "gone".into())];
     let (group, voters) = (Group { history_id: 1, bootstrap: 1 }, vec![BTreeSet::from([1, 2, 3])]);
-    let own = Running { group, leads: false, members, voters, last_index: Some(9), version: 11 };
+    let own = Running {
+        group,
+        leads: false,
+        members,
+        voters,
+        last_index: Some(9),
+        version: 11,
+        is_disk_stalled: false,
+    };
     let gives_up = |peer_statuses: &[PeerStatus], overdue| {
         hopeless(1, &own, &Discovery { peer_statuses: peer_statuses.into(), silent: Vec::new() }, overdue)
             .is_some()
