@@ -37,6 +37,14 @@ impl TimeProvider for SteadyClock {
     }
 }
 
+/// The time that a user's certificate is held to, on a node whose own ends at `own_expiry`.
+///
+/// A jump forwards may be the correction of a clock that was behind, so it is believed. But one that passes the node's own expiry
+/// would only shut everybody out.
+pub(crate) fn time_for_users(steady: Duration, own_expiry: Duration) -> Duration {
+    Some(time_of_day()).filter(|&now| now < own_expiry).unwrap_or(steady)
+}
+
 /// Since 1970.
 pub(crate) fn time_of_day() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().max(YEAR_2020)

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE};
 use crate::error::failure;
-use crate::expiry::expiry_of;
+use crate::expiry::{expiry_of, time_for_users};
 use crate::{Peer, Result};
 
 /// How long a handshake waits for a look at the credentials' files. None waits for a look that has already taken longer.
@@ -67,6 +67,14 @@ pub(crate) struct Keys {
 }
 
 impl Keyring {
+    /// The time that a peer's chain is held to, when the steady clock shows this.
+    pub fn time_for(&self, chain: Option<&[CertificateDer<'_>]>, steady: Duration) -> Duration {
+        match Peer::from_certificates(chain) {
+            Ok(Peer::User(_)) => time_for_users(steady, self.keys().expiry),
+            _ => steady,
+        }
+    }
+
     pub fn load(folder: &Path, provider: Arc<CryptoProvider>) -> Result<Self> {
         let folder = std::path::absolute(folder).map_err(failure(folder))?;
         let ((sender, outcome), place, its_provider) = (mpsc::channel(), folder.clone(), provider.clone());
@@ -245,7 +253,8 @@ impl ClientCertVerifier for Keyring {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Verified<ClientCertVerified> {
-        self.keys().clients.verify_client_cert(leaf, intermediates, now)
+        let now = self.time_for(Some(std::slice::from_ref(leaf)), Duration::from_secs(now.as_secs()));
+        self.keys().clients.verify_client_cert(leaf, intermediates, UnixTime::since_unix_epoch(now))
     }
 
     check_signatures!();

@@ -30,4 +30,4 @@ pub use listener::Listener;
 pub use peer::Peer;
 pub use security::{Security, Tls};
 pub use stepwise_encoding::{Encoding, Versions};
-pub use tuning::tune_for_bursts;
+pub use tuning::{limit_back_off, tune_for_bursts};

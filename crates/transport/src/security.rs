@@ -110,7 +110,7 @@ impl Tls {
     /// The same for a peer's chain, which rustls has verified.
     pub(crate) fn time_left_for(&self, chain: Option<&[CertificateDer<'_>]>) -> Duration {
         let expiry = chain.and_then(<[_]>::first).and_then(|leaf| expiry_of(leaf).ok());
-        expiry.unwrap_or_default().saturating_sub(self.clock.now())
+        expiry.unwrap_or_default().saturating_sub(self.keyring.time_for(chain, self.clock.now()))
     }
 
     fn new(keyring: Keyring, provider: Arc<CryptoProvider>) -> Result<Self, rustls::Error> {

@@ -9,6 +9,10 @@ use socket2::SockRef;
 
 /// Linux has had this option since 6.15.
 const TCP_RTO_MIN_US: libc::c_int = 45;
+/// And this one.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// The longest that a link between agents waits before it sends a lost packet again.
+const LONGEST_TIMEOUT_MILLIS: libc::c_int = 1500;
 /// A kernel accepts no less than two ticks of its clock, which usually has 250 a second but may have 100.
 const LEAST_TIMEOUTS_MICROS: [libc::c_int; 2] = [8_000, 20_000];
 
@@ -26,14 +30,21 @@ pub fn tune_for_bursts(socket: &impl AsFd) -> io::Result<()> {
     // told. With thousands of bursts a step, one lost packet in ten thousand would take most of the time.
     // But Linux then delays no acknowledgement for long enough to ride with the next burst. Within a host no packet is lost.
     if !socket.local_addr()?.as_socket().is_some_and(|address| address.ip().is_loopback()) {
-        let _ = LEAST_TIMEOUTS_MICROS.into_iter().any(|micros| set_least_timeout(&socket, micros));
+        let _ = LEAST_TIMEOUTS_MICROS.into_iter().any(|micros| set_option(&socket, TCP_RTO_MIN_US, micros));
     }
     Ok(())
 }
 
+/// Keeps a socket that is given up after a few seconds of silence from backing off for as long, where the system allows.
+///
+/// TCP doubles its wait at each loss. A link that was full for five seconds could otherwise stay idle for five more.
+pub fn limit_back_off(socket: &impl AsFd) {
+    set_option(&SockRef::from(socket), TCP_RTO_MAX_MS, LONGEST_TIMEOUT_MILLIS);
+}
+
 #[allow(unsafe_code)]
-fn set_least_timeout(socket: &SockRef, micros: libc::c_int) -> bool {
-    let (value, size) = ((&raw const micros).cast(), size_of_val(&micros) as libc::socklen_t);
-    // SAFETY: the call reads `size` bytes at `value`, which are `micros`, and keeps no pointer.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, value, size) == 0 }
+fn set_option(socket: &SockRef, option: libc::c_int, number: libc::c_int) -> bool {
+    let (value, size) = ((&raw const number).cast(), size_of_val(&number) as libc::socklen_t);
+    // SAFETY: the call reads `size` bytes at `value`, which are `number`, and keeps no pointer.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, value, size) == 0 }
 }

@@ -38,6 +38,12 @@ class Job:
         self.column = self.session.compile(table[np.arange(0, SHARDS * SHARD_ROWS, 97)][:, 0])
         self.expected, self.committed_at = np.zeros(SHARDS * SHARD_ROWS, "int64"), 0.0
 
+    def spread(self) -> None:
+        """Gives each machine one home. The leader keeps them off those that earlier episodes harmed."""
+        if len(self.homes()) < SHARDS:
+            for shard, machine in enumerate(self.site.cluster.machines[:SHARDS]):
+                insisting(self.session, partial(self.session.move, "table", shard, to=machine.name))
+
     def work(self, _: object, stop: threading.Event) -> None:
         rng = np.random.default_rng(self.site.seed)
         with self.site.life(self.name):
@@ -118,6 +124,7 @@ def notices(site: Stage) -> None:
     for copies in (1, 2):
         for kind in site.rng.sample([*faults], len(faults)):
             job = Job(site, copies)
+            job.spread()
             with at_work([0], job.work, PATIENCE), site.phase(f"notice with {copies} copies, and {kind}"):
                 episode(job, kind)
             job.check()

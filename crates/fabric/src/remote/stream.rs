@@ -29,6 +29,7 @@ pub(super) struct Stream {
 impl Stream {
     pub(super) fn new(socket: TcpStream, tls: Option<&Tls>, dials: bool) -> io::Result<Self> {
         stepwise_transport::tune_for_bursts(&socket)?;
+        stepwise_transport::limit_back_off(&socket);
         Ok(Self { socket, tls: tls.map(|tls| Session::new(tls, dials).map(Box::new)).transpose()? })
     }
 
