@@ -319,6 +319,11 @@ impl Entry {
         self.version == self.loaded
     }
 
+    /// Whether no step has written a shard since it was loaded or saved, so that the store or the initializer has its present value.
+    pub fn can_reload(&self, shard: u32) -> bool {
+        self.is_pristine() || self.version_of(shard) <= self.saved
+    }
+
     /// Each shard's index and home.
     pub fn shards(&self) -> impl Iterator<Item = (u32, TaskId)> {
         (0..).zip(self.homes.iter().copied())

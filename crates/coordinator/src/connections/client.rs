@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_protocol::WorkspaceId;
-use stepwise_protocol::client::{CallId, Open, SessionId};
+use stepwise_protocol::client::{CallId, Open, Request, SessionId, Subject};
 use stepwise_protocol::limits::Exceeded;
 
 use crate::outbox::Caller;
@@ -29,6 +29,8 @@ pub(crate) struct Client {
     pub(super) has_begun_opening: bool,
     /// Steps come in order, so any that has yet to arrive has this id or a later one.
     pub(super) next_step: CallId,
+    /// What other connections have changed since this one was made, if it is an operator's.
+    pub(super) overtaken: BTreeSet<Setting>,
     /// When its last request came.
     pub heard_at: Duration,
 }
@@ -43,6 +45,7 @@ impl Client {
             unanswered: 0,
             has_begun_opening: false,
             next_step: CallId(0),
+            overtaken: BTreeSet::new(),
             heard_at: Duration::ZERO,
         }
     }
@@ -56,4 +59,21 @@ pub(crate) enum Binding {
     Session(WorkspaceId, SessionId),
     /// Its session has ended, because the workspace is no longer shared with its user.
     Unshared(WorkspaceId),
+}
+
+/// Something that an operator sets, with no session.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Setting {
+    Drain(String),
+    Allowance(Subject),
+}
+
+impl Setting {
+    pub fn changed_by(request: &Request) -> Option<Self> {
+        match request {
+            Request::Drain(machine, _) => Some(Self::Drain(machine.clone())),
+            Request::Allow(subject, _) => Some(Self::Allowance(subject.clone())),
+            _ => None,
+        }
+    }
 }

@@ -11,7 +11,7 @@ use stepwise_protocol::client::{
     Subject, Work,
 };
 
-use super::client::{Binding, Client};
+use super::client::{Binding, Client, Setting};
 use crate::Coordinator;
 use crate::connections::access::describe_damage;
 use crate::io::{ConnectionId, Effect};
@@ -31,6 +31,9 @@ fn opener(user: Option<&str>, open: &Open) -> Subject {
 
 impl Coordinator {
     pub(crate) fn request(&mut self, caller: Caller, request: Request) {
+        if !self.keeps_order_of_settings(caller.connection, &request) {
+            return self.hang_up(caller.connection);
+        }
         let Some(client) = self.clients.get_mut(&caller.connection) else { return };
         client.heard_at = self.cx.now;
         if caller.call == NEWS {
@@ -120,6 +123,22 @@ impl Coordinator {
             }
             _ => self.refuse_as_invalid(caller, "a session must be open first"),
         }
+    }
+
+    /// Rule: a connection changes no setting that another has changed since it was made. Its client may have given it up, sent the
+    /// request again and gone on to undo it. A client that is still there connects again and repeats its request.
+    fn keeps_order_of_settings(&mut self, connection: ConnectionId, request: &Request) -> bool {
+        let Some(setting) = Setting::changed_by(request) else { return true };
+        let Some(own) = self.clients.get(&connection).filter(|it| it.user.is_none()) else { return true };
+        if own.overtaken.contains(&setting) {
+            return false;
+        }
+        for (_, other) in self.clients.iter_mut().filter(|(id, _)| **id != connection) {
+            if other.user.is_none() && matches!(other.binding, Binding::None) {
+                other.overtaken.insert(setting.clone());
+            }
+        }
+        true
     }
 
     fn answer_ping(&self, Caller { connection, call }: Caller) -> Reply {

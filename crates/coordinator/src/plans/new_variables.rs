@@ -110,6 +110,7 @@ impl Plans {
                 && cx.metadata(self.id).catalog[&id].copies < variable.copies
             {
                 cx.edit(self.id, Edit::Copies(id, variable.copies));
+                shards.note_raise(id);
                 has_changed = true;
             }
         }

@@ -39,6 +39,8 @@ pub(super) struct Copies {
     displaced: BTreeMap<ShardId, TaskId>,
     /// The shards whose copies a drain has set moving, until they come to rest. They go on if it is undone.
     unsettled_by_drain: BTreeSet<ShardId>,
+    /// The variables whose copies a client has raised, until they have them all.
+    raised: BTreeSet<VariableId>,
     pub(super) lagging: LaggingInventory,
 }
 
@@ -88,6 +90,16 @@ impl Shards {
         self.copies.are_settled()
     }
 
+    /// Notes that a client has asked for more copies of a variable. Like a move, that makes way for a step that it has restarted.
+    pub fn note_raise(&mut self, variable: VariableId) {
+        self.copies.raised.insert(variable);
+    }
+
+    /// Whether a client has asked for any of the changes of holders that are due.
+    pub fn has_clients_changes(&self) -> bool {
+        self.moves.callers().next().is_some() || !self.copies.raised.is_empty()
+    }
+
     /// How many more copies the shards that should have several need. A copy counts only while its task can be reached, and has said
     /// that it holds it. One in the same zone as the others does not count, if there are other zones. What tasks have said
     /// no longer holds once the epoch is broken.
@@ -122,10 +134,11 @@ impl Shards {
         let drained =
             Sites::new(cx, self.id).shards().filter(|(at, it)| has_draining_holder(cx, it, at.index));
         self.copies.unsettled_by_drain.extend(drained.map(|(shard, _)| shard));
-        let is_delayed = self.moves.callers().next().is_some() && (needs.must_delay_moves)();
-        let (asked, none) = (self.moves.asked_shards(), BTreeSet::new());
-        let delayed = if is_delayed { &asked } else { &none };
-        self.reconcile(cx, needs, delayed);
+        let (asked, raised) = (self.moves.asked_shards(), self.shards_short_of_a_raise(cx));
+        let is_delayed = self.has_clients_changes() && (needs.must_delay_moves)();
+        let [delayed, raised] =
+            [asked.clone(), raised].map(|it| if is_delayed { it } else { BTreeSet::new() });
+        self.reconcile(cx, needs, [&delayed, &raised]);
         let (mut changes, sites) = (self.reinstatements(cx), Sites::new(cx, self.id));
         for (shard, entry) in sites.shards().filter(|(at, it)| it.holders(at.index).count() > 1) {
             let holders: Vec<_> = entry.holders(shard.index).collect();
@@ -175,6 +188,21 @@ impl Shards {
             (false, true) => Interruption::DrainsHolders,
             (false, false) => Interruption::NewHolders,
         })
+    }
+
+    /// The shards that have never had all the copies that were asked for.
+    fn shards_short_of_a_raise(&mut self, cx: &Context) -> BTreeSet<ShardId> {
+        let mut short = BTreeSet::new();
+        self.copies.raised.retain(|&variable| {
+            let Some(entry) = cx.metadata(self.id).catalog.get(&variable) else { return false };
+            let lacks = |&index: &u32| entry.holders(index).count() < entry.copies as usize;
+            let indices = entry.shards().map(|(index, _)| index).filter(lacks);
+            let mut shards = indices.map(|index| ShardId { variable, index }).peekable();
+            let is_short = shards.peek().is_some();
+            short.extend(shards.filter(|shard| !has_draining_holder(cx, entry, shard.index)));
+            is_short
+        });
+        short
     }
 
     /// Whether a shard's new copy is for a drain, even one that has since been undone.

@@ -46,13 +46,14 @@ pub(super) fn divide(
     workspace: WorkspaceId,
     changed: &[(VariableId, Variable)],
     old_shards: OldShards,
+    cluster: Cluster,
 ) -> Result<Vec<Division>, Error> {
     let metadata = cx.metadata(workspace);
     let shards_before: u64 =
         changed.iter().map(|(id, _)| u64::from(metadata.catalog[id].declaration.variable.shards)).sum();
     let shards_after: u64 = changed.iter().map(|(_, variable)| u64::from(variable.shards)).sum();
     cx.check_new_shards(workspace, shards_after.saturating_sub(shards_before))?;
-    let (mut cluster, mut divided) = (cx.leaving_room(cx.cluster(), workspace, 0), metadata.clone());
+    let (mut cluster, mut divided) = (cx.leaving_room(cluster, workspace, 0), metadata.clone());
     if cluster.tasks.is_empty() {
         return Err(Error::Unavailable("no task is up to hold the shards".into()));
     }

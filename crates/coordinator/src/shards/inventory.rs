@@ -5,6 +5,7 @@ use stepwise_protocol::control::{Abort, Command, NewEpoch, ShardAssignment};
 use stepwise_protocol::{ShardId, Version};
 
 use super::Shards;
+use super::rehoming::needs_no_rollback;
 use super::states::State;
 use crate::context::Context;
 
@@ -143,7 +144,10 @@ impl Shards {
             } else if entry.holders(index).count() > 1 {
                 // If the others turn out to have lost theirs too, the last to say so causes the rollback.
                 failovers.push((shard, entry.holders(index).filter(|&holder| holder != task).collect()));
-            } else if !self.copies.lagging.may_replace(cx, state, shard) {
+            } else if self.copies.lagging.may_replace(cx, state, shard) {
+            } else if needs_no_rollback(state, shard) {
+                self.states.request_load(shard, task);
+            } else {
                 loss =
                     Some(format!("{} no longer has shard {index} of '{}'", cx.task_name(task), entry.name()));
             }

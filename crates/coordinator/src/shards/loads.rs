@@ -134,7 +134,7 @@ impl Shards {
     pub fn loading_bytes(&self, cx: &Context) -> u64 {
         let left = |(&(shard, task), state): (&Holding, &State)| {
             let entry =
-                cx.metadata(self.id).catalog.get(&shard.variable).filter(|entry| entry.is_pristine())?;
+                cx.metadata(self.id).catalog.get(&shard.variable).filter(|it| it.can_reload(shard.index))?;
             let done = match state {
                 _ if task != entry.homes[shard.index as usize] || cx.outage(task).is_some() => return None,
                 _ if self.stall_of(cx, shard).is_some() => return None,
@@ -336,11 +336,11 @@ impl Shards {
     fn load(&mut self, cx: &mut Context, (shard, task): Holding) -> usize {
         let metadata = cx.metadata(self.id);
         let entry = &metadata.catalog[&shard.variable];
-        assert!(entry.is_pristine(), "loading a variable that has been written would undo steps in silence");
+        assert!(entry.can_reload(shard.index), "loading a written shard would undo steps in silence");
         let saved = metadata.base().and_then(|base| base.variables.get(&shard.variable));
         let recipe = entry.declaration.recipe(saved, shard.index);
         let (parts, load) = (recipe.source.parts.len() + recipe.saved.len(), Chore::Load(recipe));
-        let chore = self.give_chore(cx, task, (shard, entry.version), |_| load);
+        let chore = self.give_chore(cx, task, (shard, entry.version_of(shard.index)), |_| load);
         if !self.has_unfinished_loads() {
             self.states.progress_at = cx.now;
         }

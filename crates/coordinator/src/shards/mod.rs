@@ -70,6 +70,8 @@ pub struct Shards {
     successors: Option<Successors>,
     /// The entries in [`Context::incoming`] for the dropped shards that tasks hold until the next epoch.
     dropped: Vec<StreamId>,
+    /// The variables that have just been given new homes, and have yet to be given standbys.
+    rehomed: Vec<VariableId>,
 }
 
 /// Why the shards need the epoch to end at once.
@@ -106,6 +108,7 @@ impl Shards {
             heat: Heat::default(),
             successors: None,
             dropped: Vec::new(),
+            rehomed: Vec::new(),
         }
     }
 

@@ -24,6 +24,8 @@ use crate::wait::{Patience, Stall, Wait};
 
 /// The most moves of shards that may be under way in a workspace, beyond one for each of its shards.
 const MOVES_WAITING: usize = 1024;
+/// How often a place is sought for a move that is waiting for a machine.
+const PLACE_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(super) struct Moves {
@@ -52,12 +54,15 @@ struct Waiting {
     patience: Patience,
 }
 
-/// A move that had nowhere to go while a new leader was still waiting to hear from the machines.
+/// A move that has nowhere to go until some machine is back, or has found a new leader.
 #[derive(Debug)]
 struct Early {
     caller: Caller,
     user: Option<String>,
     request: Move,
+    /// None if it has waited for the machines to find a new leader. One that has not come by then is not about to.
+    patience: Option<Patience>,
+    retry_at: Duration,
 }
 
 impl Waiting {
@@ -123,13 +128,23 @@ impl Shards {
         user: Option<&str>,
         request: &Move,
     ) -> Result<(), Error> {
-        match self.place_move(cx, caller, user, request) {
-            Err(Error::Unavailable(_) | Error::Placement(_)) if !cx.members.assembled => {
-                self.moves.early.push(Early { caller, user: user.map(Into::into), request: request.clone() });
-                Ok(())
+        let (user, request) = (user.map(Into::into), request.clone());
+        let patience = cx.members.assembled.then(|| Patience::new(cx.now));
+        self.try_move(cx, Early { caller, user, request, patience, retry_at: cx.now })
+    }
+
+    /// Rule: a passing condition is waited out.
+    fn try_move(&mut self, cx: &Context, mut early: Early) -> Result<(), Error> {
+        match (self.place_move(cx, early.caller, early.user.as_deref(), &early.request), &mut early.patience)
+        {
+            (Err(Error::Unavailable(_) | Error::Placement(_)), _) if !cx.members.assembled => {}
+            (Err(Error::Unavailable(why)), Some(patience)) if !is_to_drained(cx, &early.request) => {
+                patience.wait_or_fail(Wait::Trouble(cx.now, why), cx.now, &cx.settings).map_or(Ok(()), Err)?
             }
-            outcome => outcome,
+            (outcome, _) => return outcome,
         }
+        self.moves.early.push(Early { retry_at: cx.now + PLACE_EVERY, ..early });
+        Ok(())
     }
 
     fn place_move(
@@ -280,12 +295,10 @@ impl Shards {
         cx: &mut Context,
         verdict: impl Fn(ConnectionId, Waiter) -> Option<Error>,
     ) -> Vec<(Caller, Wait)> {
-        if cx.members.assembled {
-            for Early { caller, user, request } in std::mem::take(&mut self.moves.early) {
-                if let Err(error) = self.place_move(cx, caller, user.as_deref(), &request) {
-                    cx.out.refuse(caller, error);
-                }
-            }
+        let is_due = |early: &mut Early| cx.members.assembled && cx.now >= early.retry_at;
+        for early in Vec::from_iter(self.moves.early.extract_if(.., is_due)) {
+            let caller = early.caller;
+            self.try_move(cx, early).unwrap_or_else(|error| cx.out.refuse(caller, error));
         }
         let mut waits = Vec::new();
         for mut waiting in std::mem::take(&mut self.moves.waiting) {
@@ -358,6 +371,13 @@ fn home_of(metadata: &Metadata, shard: ShardId) -> Option<TaskId> {
     metadata.catalog.get(&shard.variable)?.homes.get(shard.index as usize).copied()
 }
 
+/// Whether a move names a machine that is being drained, or one of its tasks.
+fn is_to_drained(cx: &Context, request: &Move) -> bool {
+    let is_named = |name: &String| request.to.as_ref() == Some(name);
+    let mut drained = cx.machines().filter(|&(machine, _)| cx.is_draining(machine));
+    drained.any(|(_, it)| is_named(&it.name) || it.tasks.iter().any(|task| is_named(&task.name)))
+}
+
 fn no_room(metadata: &Metadata, shard: ShardId) -> Error {
     let variable = &metadata.catalog[&shard.variable].declaration.variable;
     Error::Placement(
@@ -375,10 +395,11 @@ fn emptiest_tasks(cx: &Context, id: WorkspaceId, shards: &[ShardId]) -> Result<V
     let place = |cluster: Cluster| {
         let mut hosts = cx.leaving_room(cluster, id, 0);
         hosts.tasks.retain(|task| task.spec.kind == TaskKind::Parameter && !cx.is_draining(task.id.machine));
-        place_copies(&copies, &hosts)
+        let tasks = place_copies(&copies, &hosts).into_iter().zip(shards);
+        Vec::from_iter(tasks.map(|(task, &shard)| task.or_else(|| spare_holder(cx, metadata, shard))))
     };
     let tasks = place(cx.hosts());
-    if tasks.contains(&None)
+    if tasks.iter().any(|task| task.is_none_or(|task| !cx.can_host(task)))
         && let Some(if_healed) = place(cx.whole_cluster()).into_iter().collect::<Option<Vec<_>>>()
         && let Some(away) = if_healed.into_iter().find(|&task| !cx.can_host(task))
     {
@@ -386,6 +407,13 @@ fn emptiest_tasks(cx: &Context, id: WorkspaceId, shards: &[ShardId]) -> Result<V
         return Err(Error::Unavailable(format!("the move needs {name}, which cannot be reached")));
     }
     Ok(tasks)
+}
+
+/// A copy that a shard has beyond its number, such as one that is kept for a save. To move there takes no room.
+fn spare_holder(cx: &Context, metadata: &Metadata, shard: ShardId) -> Option<TaskId> {
+    let entry = &metadata.catalog[&shard.variable];
+    let mut spares = entry.holders(shard.index).skip(entry.copies as usize);
+    spares.find(|&task| cx.is_for_shards(task) && !cx.is_draining(task.machine))
 }
 
 /// The task of this name, or the best parameter task on the machine of this name. None if there is no room for the shards.

@@ -59,8 +59,8 @@ pub(super) struct Reconciler {
 }
 
 impl Shards {
-    /// Opens the streams that are due. `delayed` are the shards whose clients' moves must wait.
-    pub(super) fn reconcile(&mut self, cx: &mut Context, needs: &Needs, delayed: &BTreeSet<ShardId>) {
+    /// Opens the streams that are due. `delayed` are the shards whose clients' moves must wait, and those whose raises must.
+    pub(super) fn reconcile(&mut self, cx: &mut Context, needs: &Needs, delayed: [&BTreeSet<ShardId>; 2]) {
         let is_quiet = cx.quiet_of_hosts() >= QUIET;
         let since = &mut self.reconciler.arrivals_since;
         *since = since.or(Some(cx.now)).filter(|_| !is_quiet);
@@ -112,7 +112,7 @@ impl Shards {
     fn survey(
         &mut self,
         cx: &Context,
-        delayed: &BTreeSet<ShardId>,
+        [delayed, raised]: [&BTreeSet<ShardId>; 2],
     ) -> (Vec<(Danger, ShardId, TaskId)>, BTreeMap<Danger, Vec<ShardId>>) {
         let (state, sites) = (cx.state(self.id), Sites::new(cx, self.id));
         let (mut streams, mut flawed, mut holders) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
@@ -142,6 +142,7 @@ impl Shards {
                 (None | Some(Danger::Slight), Some(_), _) if delayed.contains(&shard) => {}
                 (danger, Some(task), _) => streams.push((danger.unwrap_or(Danger::Slight), shard, task)),
                 (None, None, _) => {}
+                (_, None, None) if raised.contains(&shard) => {}
                 // It is about to be reinstated.
                 (_, None, Some(copy)) if copy.version == entry.version_of(shard.index) => {}
                 (Some(danger), None, Some(copy)) => streams.push((danger, shard, copy.task)),

@@ -7,7 +7,7 @@ use stepwise_ledger::catalog::{Declaration, SavedState, SavedVariable};
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::saving::{Repair, Saving};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
-use stepwise_planner::Cluster;
+use stepwise_planner::{Cluster, place_copies};
 use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::client::Error;
 use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
@@ -18,6 +18,8 @@ use super::former_layout::{FormerLayout, Shift};
 use super::loads::is_in_store;
 use super::packing::{Homeless, pack, pack_beside};
 use super::returning::Placement;
+use super::sites::Sites;
+use super::states::State;
 use crate::cluster::members::Outage;
 use crate::context::Context;
 use crate::context::absences::LEAST_GRACE;
@@ -36,7 +38,7 @@ pub struct Rehoming {
     pub homes: Vec<(VariableId, Homes)>,
     /// The variables that must first give up their homes, to make room. Each has only its first value.
     pub displaced: Vec<VariableId>,
-    /// If one of them has been written since it was loaded, the reason for the rollback that must come first.
+    /// If one of them has been written since it was loaded or saved, the reason for the rollback that must come first.
     pub loss: Option<String>,
     /// The live copies that are to make room for other workspaces.
     pub shifts: Vec<Shift>,
@@ -103,7 +105,11 @@ impl HomeFinder {
             let (rehoming, entry) =
                 (rehomings.entry(workspace).or_default(), &cx.metadata(workspace).catalog[&id]);
             rehoming.homes.push((id, homes));
-            if let Some(shard) = kept.iter().position(Option::is_none).filter(|_| !entry.is_pristine()) {
+            let is_lost = |&at: &usize| {
+                let shard = ShardId { variable: id, index: at as u32 };
+                kept[at].is_none() && !needs_no_rollback(cx.state(workspace), shard)
+            };
+            if let Some(shard) = (0..kept.len()).find(is_lost) {
                 let task = cx.task_name(entry.homes[shard]);
                 rehoming.loss =
                     Some(format!("{task} has gone, and with it shard {shard} of '{}'", entry.name()));
@@ -195,12 +201,54 @@ impl Shards {
             self.states.request_load(shard, homes[index as usize]);
         }
         cx.edit(self.id, Edit::MoveVariable(variable, homes));
+        self.rehomed.push(variable);
         true
+    }
+
+    /// Has standbys loaded beside the new homes, so that no step commits on one copy. The epoch must end next.
+    ///
+    /// It comes after every workspace's homes have been recorded, since those have the first pick of the room.
+    pub fn add_standbys_to_new_homes(&mut self, cx: &mut Context) {
+        let rehomed = std::mem::take(&mut self.rehomed);
+        if rehomed.is_empty() || cx.members.lacks_room {
+            return;
+        }
+        let (sites, mut lone) = (Sites::new(cx, self.id), Vec::new());
+        for variable in rehomed {
+            let Some(entry) = cx.metadata(self.id).catalog.get(&variable) else { continue };
+            let shards = entry.shards().map(|(index, home)| (ShardId { variable, index }, home));
+            lone.extend(shards.filter(|&(shard, home)| {
+                entry.copies > 1
+                    && entry.standbys[shard.index as usize].is_empty()
+                    && self.states.by_copy.get(&(shard, home)) == Some(&State::Missing)
+            }));
+        }
+        let missing = Vec::from_iter(lone.iter().map(|&(shard, home)| sites.missing_copy(shard, vec![home])));
+        let standbys = place_copies(&missing, &cx.leaving_room(cx.hosts(), self.id, 0));
+        for ((shard, home), standby) in lone.into_iter().zip(standbys) {
+            if let Some(standby) = standby {
+                self.states.request_load(shard, standby);
+                cx.edit(self.id, Edit::Holders(shard, vec![home, standby]));
+            }
+        }
     }
 }
 
 fn is_flawed(saving: &Saving, metadata: &Metadata) -> bool {
     saving.is_repair_owed() || metadata.base().is_some_and(|base| saving.damage_in(base).is_some())
+}
+
+/// Whether a shard that has no copy left is simply loaded again.
+///
+/// Rule: no step is undone for a shard whose present value the last checkpoint has. With no step to undo, a rollback is as good.
+pub(super) fn needs_no_rollback(state: &WorkspaceState, shard: ShardId) -> bool {
+    let WorkspaceState { metadata, saving, is_doubted, .. } = state;
+    let entry = &metadata.catalog[&shard.variable];
+    entry.is_pristine()
+        || entry.can_reload(shard.index)
+            && metadata.head != metadata.saved_step()
+            && !is_doubted
+            && !is_flawed(saving, metadata)
 }
 
 /// Whether going on without a shard would need parts that the store may lack, with no older checkpoint to fall back on.

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use stepwise_graph::Variable;
 use stepwise_ledger::catalog::{Division, SavedState};
 use stepwise_ledger::change::Edit;
+use stepwise_planner::Task;
 use stepwise_program::TaskId;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::control::{Chore, ChoreError, Recipe};
@@ -17,6 +18,7 @@ use stepwise_protocol::{ChoreId, Epoch, ShardId, StreamId, VariableId, Version};
 use super::Shards;
 use super::divisions::{OldShards, changes, divide};
 use super::states::LOADS_A_TASK;
+use crate::cluster::members::Outage;
 use crate::context::Context;
 use crate::context::hosts::await_parameter_tasks;
 use crate::wait::Wait;
@@ -91,8 +93,24 @@ impl Shards {
     /// change anything.
     pub fn check_reshard(&self, cx: &Context, counts: &[(String, u32)]) -> Result<bool, Error> {
         let changed = changes(cx.metadata(self.id), counts)?;
-        self.lay_out_shards(cx, &changed, OldShards::Kept)?;
-        Ok(!changed.is_empty())
+        match self.lay_out_shards(cx, &changed, OldShards::Kept) {
+            Err(Wait::Hopeless(error)) => Err(error),
+            _ => Ok(!changed.is_empty()),
+        }
+    }
+
+    /// Whether a restore onto these counts should wait for machines that are probably about to come.
+    pub fn awaits_hosts_for_restore(&self, cx: &Context, counts: &[(String, u32)]) -> bool {
+        let has_just_gone = |task: &Task| match cx.outage(task.id) {
+            Some(Outage::Since(since)) => cx.now - since < cx.settings.patience,
+            _ => false,
+        };
+        let lacks_hosts = |changed: Vec<_>| {
+            matches!(self.lay_out_shards(cx, &changed, OldShards::Dropped), Err(Wait::Trouble(..)))
+        };
+        !cx.members.assembled
+            || cx.whole_cluster().tasks.iter().any(has_just_gone)
+                && changes(cx.metadata(self.id), counts).is_ok_and(lacks_hosts)
     }
 
     /// Changes the counts at once. The rollback to `checkpoint` must come next: it gives up the old shards anyway.
@@ -112,7 +130,12 @@ impl Shards {
             }
         }
         let changed = changes(cx.metadata(self.id), counts)?;
-        for division in self.lay_out_shards(cx, &changed, OldShards::Dropped)? {
+        let divisions = self.lay_out_shards(cx, &changed, OldShards::Dropped).map_err(|wait| match wait {
+            Wait::Hopeless(error) => error,
+            Wait::Trouble(_, why) | Wait::Slow(_, why) => Error::Unavailable(why),
+            Wait::Busy => Error::Unavailable("the machines have yet to find the leader".into()),
+        });
+        for division in divisions? {
             cx.edit(self.id, Edit::Reshard(division, Version::default()));
         }
         Ok(())
@@ -152,8 +175,7 @@ impl Shards {
             }
         }
         let Some(successors) = &self.successors else {
-            let divisions = self.lay_out_shards(cx, &changed, OldShards::Kept).map_err(Wait::Hopeless)?;
-            return Ok(ReshardStage::Placed(divisions));
+            return self.lay_out_shards(cx, &changed, OldShards::Kept).map(ReshardStage::Placed);
         };
         if successors.epoch != state.epoch {
             self.dismiss_successors(cx);
@@ -171,29 +193,40 @@ impl Shards {
         }
     }
 
+    /// Rule: room is blamed only if it would be lacking with every machine back.
     fn lay_out_shards(
         &self,
         cx: &Context,
         changed: &[(VariableId, Variable)],
         old_shards: OldShards,
-    ) -> Result<Vec<Division>, Error> {
+    ) -> Result<Vec<Division>, Wait> {
         if changed.is_empty() {
             return Ok(Vec::new());
         }
-        if let Err(Wait::Trouble(_, why)) =
-            await_parameter_tasks(cx, changed.iter().map(|(_, variable)| variable))
-        {
-            return Err(Error::Unavailable(why));
+        if !cx.members.assembled {
+            return Err(Wait::Busy);
         }
-        divide(cx, self.id, changed, old_shards).map_err(|error| match error {
-            Error::Placement(_) if divide(cx, self.id, changed, OldShards::Dropped).is_ok() => {
-                Error::Placement(changed[0].1.blame(
-                    "there is no room for its new shards beside the old ones. Add tasks, or give up the old ones \
-                     first with `session.restore(session.save(), shards=...)`",
-                ))
-            }
-            error => error,
-        })
+        if let Err(wait @ Wait::Trouble(..)) = await_parameter_tasks(cx, changed.iter().map(|it| &it.1)) {
+            return Err(wait);
+        }
+        let divide = |old_shards, cluster| divide(cx, self.id, changed, old_shards, cluster);
+        let why = match divide(old_shards, cx.cluster()) {
+            Err(Error::Placement(why)) => why,
+            Err(Error::Unavailable(why)) => return Err(Wait::Trouble(cx.now, why)),
+            outcome => return outcome.map_err(Wait::Hopeless),
+        };
+        let if_healed = divide(old_shards, cx.whole_cluster()).into_iter().flatten().flat_map(|it| it.homes);
+        if let Some(away) = if_healed.into_iter().find(|&task| cx.outage(task).is_some()) {
+            let why = format!("the new shards need {}, which cannot be reached", cx.task_name(away));
+            return Err(Wait::Trouble(cx.now, why));
+        }
+        Err(Wait::Hopeless(Error::Placement(match divide(OldShards::Dropped, cx.cluster()) {
+            Ok(_) => changed[0].1.blame(
+                "there is no room for its new shards beside the old ones. Add tasks, or give up the old ones \
+                 first with `session.restore(session.save(), shards=...)`",
+            ),
+            Err(_) => why,
+        })))
     }
 
     /// Has tasks begin to load the new shards beside the old ones.

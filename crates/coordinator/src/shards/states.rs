@@ -40,7 +40,7 @@ pub(super) struct CopyStates {
 pub(super) enum State {
     /// Its task has not said yet, in this epoch.
     Unknown,
-    /// It is not there, and no step has written its variable since that was loaded.
+    /// It is not there, and no step has written it since it was loaded or saved.
     Missing,
     /// This many thousandths are in.
     Loading(u16),
@@ -56,7 +56,7 @@ impl CopyStates {
         states
     }
 
-    /// Notes that a task is to load a pristine variable's shard.
+    /// Notes that a task is to load a shard whose value the store or the initializer has.
     pub fn request_load(&mut self, shard: ShardId, task: TaskId) {
         self.forget(shard, task);
         self.by_copy.insert((shard, task), State::Missing);

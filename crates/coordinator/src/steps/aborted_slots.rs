@@ -22,7 +22,7 @@ use stepwise_protocol::{StepKey, VariableId};
 use super::Steps;
 use super::order::Slot;
 use super::requests::{PendingRequest, RequestKind};
-use super::restart_costs::RestartCosts;
+use super::restart_costs::{HEAD_START, RestartCosts};
 use crate::context::Context;
 use crate::wait::Patience;
 
@@ -71,6 +71,12 @@ impl Steps {
     pub fn must_delay_moves(&self, reshard: Option<&Request>, now: Duration) -> bool {
         let is_ahead = |slot: &&Slot| reshard.is_none() || slot.pending.barrier() != reshard;
         let live = self.order.slots.iter().take_while(is_ahead).filter(|slot| !slot.is_withdrawn());
+        // One that has just been restarted is about to be launched again.
+        let mut next = self.sessions.values().filter_map(|session| session.queue.front()?.step());
+        let is_back_soon = |it: RestartCosts| it.has_yielded && now - it.restarted_at() < HEAD_START;
+        if reshard.is_none() && next.any(|step| is_back_soon(step.restart_costs)) {
+            return true;
+        }
         live.filter_map(|slot| slot.pending.step().zip(slot.attempt.as_ref())).any(|(step, attempt)| {
             let RestartCosts { has_yielded, longest_attempt, .. } = step.restart_costs;
             has_yielded && now - attempt.launched < LONG_ATTEMPT.max(2 * longest_attempt)

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// A step that has been restarted this often is protected.
 const RESTARTS_TO_PROTECT: u32 = 2;
 /// How long other sessions wait for it to be launched first, since an aborted slot that it follows cannot wait for it.
-const HEAD_START: Duration = Duration::from_secs(1);
+pub(super) const HEAD_START: Duration = Duration::from_secs(1);
 
 /// What the ends of epochs have cost one step.
 #[derive(Clone, Copy, Debug, Default)]

@@ -225,6 +225,7 @@ fn a_successor_with_the_longest_name_is_kept_under_one_that_can_be_recovered() {
     use_u(&mut world, &mut client, "b");
     world.call(&mut client, Request::DropVariable(name.clone())).unwrap();
     create_large(&mut world, &mut client, &name);
+    world.run(&mut client, "unsaved").unwrap();
     FAULTS.into_iter().for_each(|fault| _ = suffer(&mut world, fault));
     assert!(names(&world)[1].ends_with("é.replaced-1"));
 }
@@ -238,6 +239,7 @@ fn a_successor_whose_name_is_already_cut_short_is_given_another() {
     use_u(&mut world, &mut client, "b");
     world.call(&mut client, Request::DropVariable(name.clone())).unwrap();
     create_large(&mut world, &mut client, &name);
+    world.run(&mut client, "unsaved").unwrap();
     suffer(&mut world, FAULTS[0]);
     assert_eq!(names(&world), ["v", &name, &name.replace("-1", "-2")]);
 }
@@ -251,6 +253,7 @@ fn a_successor_takes_no_name_that_an_undone_step_had_used() {
     create_large(&mut world, &mut client, "u.replaced-1");
     use_u(&mut world, &mut client, "c");
     world.call(&mut client, Request::DropVariable("u.replaced-1".into())).unwrap();
+    world.run(&mut client, "unsaved").unwrap();
     assert_eq!(suffer(&mut world, FAULTS[0]).undone_drops, ["u", "u.replaced-1"]);
     assert_eq!(names(&world), ["v", "u", "u.replaced-2"]);
 }

@@ -46,6 +46,7 @@ impl Workspace {
                 !self.is_drop_due(cx, true)
             }
             Request::DropWorkspace => self.durability.is_all_told(cx),
+            Request::RestoreOnto(_, counts) if self.shards.awaits_hosts_for_restore(cx, counts) => false,
             _ => self.checkpoint_to_check(cx, request).is_none_or(|it| self.snapshots.has_checked(it)),
         }
     }

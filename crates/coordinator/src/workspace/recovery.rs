@@ -79,6 +79,7 @@ impl Workspace {
             self.monitor.note_failure(&error);
         }
         self.note_restarts_by_fault(cx, is_crash);
+        self.shards.add_standbys_to_new_homes(cx);
         self.end_epoch(cx);
         self.give_up_expired_calls(cx);
     }
@@ -110,7 +111,7 @@ impl Workspace {
         }
         // A step that needed one of those machines was taken back when it was lost.
         if interruption != Interruption::FewerHolders || !self.steps.is_any_running() {
-            if self.shards.callers().next().is_some() {
+            if self.shards.has_clients_changes() {
                 self.steps.note_yielding();
             }
             let is_for_drain =

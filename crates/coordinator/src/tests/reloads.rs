@@ -1,0 +1,69 @@
+//! What the store holds is loaded again with no rollback, and with all its copies.
+
+use stepwise_program::Placer;
+use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
+use stepwise_tensor::Tensor;
+
+use super::world::{Agent, Client, PARAMETER, World, adding_with_copies, seconds};
+
+fn train(world: &mut World, client: &mut Client, name: &str, copies: u32) {
+    let step = Box::new(adding_with_copies(name, Tensor::scalar(0i64), 4, copies));
+    world.call(client, Request::Release(CompiledId(0))).unwrap();
+    world.call(client, Request::Compile(CompiledId(0), step, Placer::Cost)).unwrap();
+    world.run(client, &format!("{}", client.open.seen)).unwrap();
+}
+
+fn three_holders() -> (World, Client) {
+    let mut world = World::new();
+    world.agents.push(Agent::default());
+    world.join(3);
+    let mut client = world.stranger("run", None);
+    world.open(&mut client).unwrap();
+    (world, client)
+}
+
+#[test]
+fn the_loss_of_an_only_copy_undoes_steps_only_if_one_has_written_it_since_the_save() {
+    for (is_written, comes_back) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, mut client) = three_holders();
+        train(&mut world, &mut client, "frozen", 1);
+        world.call(&mut client, Request::Save).unwrap();
+        if is_written {
+            world.run(&mut client, "unsaved").unwrap();
+        }
+        train(&mut world, &mut client, "head", 2);
+        let home = world.ledger.copies().next().unwrap().holders[0].0["machine-".len()..].parse().unwrap();
+        if comes_back {
+            world.restart_task(home);
+        } else {
+            world.disconnect(home);
+        }
+        world.pass(world.settings.shard_grace + seconds(10));
+        match world.run(&mut client, "next") {
+            Ok(step) => assert!(!is_written && step == 3),
+            outcome => assert!(is_written && matches!(outcome, Err(Error::StepsLost(_))), "{outcome:?}"),
+        }
+        if !is_written {
+            train(&mut world, &mut client, "frozen", 1);
+        }
+    }
+}
+
+#[test]
+fn shards_that_are_given_new_homes_have_both_copies_before_any_step() {
+    for is_dropped in [true, false] {
+        let (mut world, mut client) = three_holders();
+        train(&mut world, &mut client, "v", 2);
+        let Ok(Reply::Saved(checkpoint)) = world.call(&mut client, Request::Save) else { panic!() };
+        world.holds_copies = true;
+        if is_dropped {
+            world.call(&mut client, Request::DropVariable("v".into())).unwrap();
+            world.call(&mut client, Request::Restore(checkpoint.id)).unwrap();
+        } else {
+            (PARAMETER..4).for_each(|machine| world.reboot(machine));
+            world.resume(Default::default());
+        }
+        world.pass(seconds(20));
+        assert_eq!(Vec::from_iter(world.ledger.copies().map(|it| it.holders.len())), [2, 2], "{is_dropped}");
+    }
+}
