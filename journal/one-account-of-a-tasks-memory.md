@@ -19,3 +19,11 @@ One refusal shows only part of a step's need, and the doubling reaches a whole t
 The copying takes that user's turns, 4 MiB at a time, so other users' steps go on. If the disk has no room either, the step raises `Unavailable` and is not blamed.
 
 An evicted version is no restore point, so a rollback to it loads the shard. If a save begins from it, that save writes all of the shard's rows.
+
+## A choice for speed falls back
+
+Four rules give work to the tasks that hold variables because that is quicker: routing, sums over replicas, products, and taking rows from frames. Two asked for free memory, each by its own formula, and two did not.
+To give those two formulas as well was the suggested fix. But each formula sees one exchange, and several tables share a task.
+
+So the planner counts a draft twice. The sizes that are certain decide whether it is refused, as before. The expected sizes, which are the fed shapes and the guesses, decide whether it is drafted again with
+`Holders::OnlyHold`. The draft that passes the tasks' free memory by less is taken. A step that runs short all the same is shown less of its task, and so comes to the same choice.

@@ -351,7 +351,7 @@ def test_old_rows_that_a_snapshot_pins_count_against_their_owner():
             updates=table.scatter_add(ids, sw.broadcast_to(ids.astype("float32")[:, None], (tenth, 256)))
         )
         step.run({"start": 0})
-        with pytest.raises(sw.StepFailed, match="old versions"):
+        with pytest.raises(sw.Unavailable, match="old versions"):
             rewrite_under_snapshots(7)
         neighbour.run()
         eventually(lambda: step.submit({"start": 0}).exception() is None)

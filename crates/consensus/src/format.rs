@@ -59,8 +59,11 @@ impl Format {
 }
 
 /// The state's version, and then the state.
-pub(crate) fn encode_state<M: Machine>(state: &M) -> io::Result<Bytes> {
-    let mut bytes = state.version().to_le_bytes().to_vec();
+///
+/// A buffer that grew to fit would be held twice as it moved, so it begins with room for twice what is expected.
+pub(crate) fn encode_state<M: Machine>(state: &M, expected_bytes: usize) -> io::Result<Bytes> {
+    let mut bytes = Vec::with_capacity(2 * expected_bytes);
+    bytes.extend(state.version().to_le_bytes());
     Encoding::Tagged.write(state, &mut bytes).map_err(io::Error::other)?;
     Ok(bytes.into())
 }

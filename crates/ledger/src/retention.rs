@@ -93,10 +93,10 @@ impl Metadata {
         self.keeps.loop_ends.iter().copied().filter(|&end| without.checkpoint(Some(end)).is_none()).collect()
     }
 
-    /// What the named checkpoints and one more take in a manifest.
-    pub fn named_manifest_bytes(&self, also: &Arc<SavedState>) -> u64 {
-        let named =
-            self.checkpoints.iter().filter(|it| it.serial != also.serial && self.keeps.is_named(it.serial));
-        Self { checkpoints: named.chain([also]).cloned().collect(), ..Self::default() }.manifest_bytes()
+    /// What the named checkpoints and perhaps one more take in a manifest.
+    pub fn named_manifest_bytes(&self, also: Option<&Arc<SavedState>>) -> u64 {
+        let is_other = |it: &SavedState| also.is_none_or(|also| it.serial != also.serial);
+        let named = self.checkpoints.iter().filter(|it| is_other(it) && self.keeps.is_named(it.serial));
+        Self { checkpoints: named.chain(also).cloned().collect(), ..Self::default() }.manifest_bytes()
     }
 }

@@ -39,6 +39,7 @@ pub use cluster::{Cluster, Task};
 pub use costs::{Costs, Timings};
 use draft::Drafter;
 pub use earlier::EarlierTasks;
+pub use memory::StepMemory;
 pub use memory_limit::MemoryLimit;
 pub use patch::{Change, Patch, patch};
 pub use place::{MissingCopy, crowded_share, place_copies, place_shards, standby_beside, unsteady_holders};

@@ -1,5 +1,7 @@
 //! Holds a plan to its tasks' memory.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_graph::ops::Ending;
 use stepwise_graph::{GraphError, NodeId, Op, Pure, UpdateKind};
@@ -11,6 +13,9 @@ use crate::net::{Net, WireId, Work};
 use crate::place::{Placement, shard_bytes};
 use crate::wording::size;
 
+/// No tensor counts for more than this, so that sums of wild guesses do not overflow.
+const MOST_COUNTED_BYTES: u64 = 1 << 44;
+
 #[derive(Default)]
 struct Usage {
     bytes: u64,
@@ -20,13 +25,36 @@ struct Usage {
     /// The values that the step's whole updates replace. Shards keep those until the step has committed.
     replaced_bytes: u64,
     peak_with_replaced_bytes: u64,
+    /// What is written to the task's shards, and what that replaces.
+    written_bytes: u64,
+}
+
+/// Which tensors a count of memory includes.
+#[derive(Clone, Copy, PartialEq)]
+enum Sizes {
+    /// Those whose sizes are fixed. Nothing is refused on a guess at a length.
+    Certain,
+    /// All that cannot go to disk, at the sizes that the step has been fed or is guessed to have.
+    Expected,
+}
+
+/// The memory that one of a plan's steps is expected to take.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct StepMemory {
+    /// The most that it holds on each task.
+    pub by_task: BTreeMap<TaskId, u64>,
+    /// How much of that is not for writes, and so would be needed whichever copies the task had.
+    pub apart_from_writes: BTreeMap<TaskId, u64>,
+    /// For each variable, what it needs beside one copy of a shard to write that.
+    pub beside_copy: Vec<u64>,
 }
 
 /// How a plan's steps fit in its tasks' memory.
 pub(crate) struct MemoryFit {
     pub most_in_flight: u32,
-    /// The most that one step holds on each task.
-    pub step_bytes: std::collections::BTreeMap<TaskId, u64>,
+    pub step: StepMemory,
+    /// By how much a step is expected to pass the tasks' free memory in all, for tensors whose sizes vary.
+    pub excess_bytes: u64,
 }
 
 /// The order in which tasks prefer to run, and how many steps at once they then have room for.
@@ -42,11 +70,37 @@ pub(crate) fn order_that_fits(
     by_urgency: Vec<u32>,
 ) -> Result<(Vec<u32>, MemoryFit), GraphError> {
     let fit = |order: &[u32]| steps_that_fit(flow, cluster, placement, net, order);
-    let urgent = fit(&by_urgency)?;
-    let freeing = (urgent.most_in_flight == 1)
-        .then(|| freeing_first(net, &by_urgency))
-        .filter(|order| fit(order).is_ok());
-    Ok((freeing.unwrap_or(by_urgency), urgent))
+    let most_in_flight = fit(&by_urgency)?;
+    let (step, excess_bytes) = expected_memory(flow, cluster, placement, net, &by_urgency);
+    let freeing =
+        (most_in_flight == 1).then(|| freeing_first(net, &by_urgency)).filter(|order| fit(order).is_ok());
+    Ok((freeing.unwrap_or(by_urgency), MemoryFit { most_in_flight, step, excess_bytes }))
+}
+
+/// What a step should take, within what is free, and by how much it should pass that.
+fn expected_memory(
+    flow: &Flow,
+    cluster: &Cluster,
+    placement: &Placement,
+    net: &Net,
+    order: &[u32],
+) -> (StepMemory, u64) {
+    let (usages, mut beside_copy) = peaks(flow, net, order, Sizes::Expected);
+    let free_bytes = |task| cluster.position(task).map_or(0, |at| placement.free_bytes[at]);
+    let needed = |(task, usage): &(TaskId, Usage)| usage.peak_with_replaced_bytes.min(free_bytes(*task));
+    // A task's writes are not all under way at once, so each counts only for its part of what they are seen to need together.
+    let writers = usages.iter().filter(|(_, usage)| usage.written_bytes > 0);
+    let part = writers.map(|it| needed(it) as f64 / it.1.written_bytes as f64).fold(1.0, f64::min);
+    let part_of = |bytes: u64| (bytes as f64 * part) as u64;
+    beside_copy.iter_mut().for_each(|bytes| *bytes = part_of(*bytes));
+    let apart = |it: &(TaskId, Usage)| (it.0, needed(it).saturating_sub(part_of(it.1.written_bytes)));
+    let step = StepMemory {
+        by_task: usages.iter().map(|it| (it.0, needed(it))).collect(),
+        apart_from_writes: usages.iter().map(apart).collect(),
+        beside_copy,
+    };
+    let excess = usages.iter().map(|(task, usage)| usage.peak_bytes.saturating_sub(free_bytes(*task)));
+    (step, excess.fold(0, u64::saturating_add))
 }
 
 /// `order`, except that work which frees as much as it makes follows at once on the last thing that it needs. The terms of a long
@@ -99,9 +153,9 @@ fn steps_that_fit(
     placement: &Placement,
     net: &Net,
     order: &[u32],
-) -> Result<MemoryFit, GraphError> {
-    let (mut most, mut step_bytes) = (u64::from(u32::MAX), std::collections::BTreeMap::new());
-    for (task, usage) in peaks(flow, net, order).into_iter() {
+) -> Result<u32, GraphError> {
+    let mut most = u64::from(u32::MAX);
+    for (task, usage) in peaks(flow, net, order, Sizes::Certain).0 {
         let position = cluster.position(task).expect("a plan uses the cluster's tasks");
         let free_bytes = placement.free_bytes[position];
         if usage.peak_bytes > free_bytes {
@@ -113,14 +167,15 @@ fn steps_that_fit(
             return Err(flow.graph.blame(usage.node, message));
         }
         most = most.min(free_bytes.checked_div(usage.peak_with_replaced_bytes).unwrap_or(most).max(1));
-        step_bytes.insert(task, usage.peak_with_replaced_bytes);
     }
-    Ok(MemoryFit { most_in_flight: most as u32, step_bytes })
+    Ok(most as u32)
 }
 
-fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {
-    let mut reads = count_reads(net);
-    let (copied, is_certain) = (copied_shards(flow, net), certain_sizes(flow, net));
+/// What each task holds at most, and for each variable the most that the write of one shard takes.
+fn peaks(flow: &Flow, net: &Net, order: &[u32], sizes: Sizes) -> (Vec<(TaskId, Usage)>, Vec<u64>) {
+    let (mut reads, copied) = (count_reads(net), copied_shards(flow, net));
+    let is_certain = (sizes == Sizes::Certain).then(|| certain_sizes(flow, net));
+    let (mut on_disk, mut by_variable) = (FxHashSet::default(), vec![0; flow.graph.variables().len()]);
     let mut held = vec![0u64; net.wires.len()];
     let mut usages: FxHashMap<Place, Usage> = FxHashMap::default();
     for work in net.in_order(order) {
@@ -139,15 +194,23 @@ fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {
         let checks_in_place = matches!(work.action, Some(Action::Compute(Pure::CheckFinite(_))))
             && held[work.inputs[0].index()] == 0;
         if !is_in_place && !can_spill && !checks_in_place {
-            // Nothing is refused on a guess at a length.
-            let certain = work.outputs().filter(|wire| is_certain[wire.index()]);
-            certain.for_each(|wire| held[wire.index()] = net.wire(wire).size.bytes);
+            let counted = work.outputs().filter(|wire| is_certain.as_ref().is_none_or(|it| it[wire.index()]));
+            counted.for_each(|wire| held[wire.index()] = net.wire(wire).size.bytes.min(MOST_COUNTED_BYTES));
+        } else if sizes == Sizes::Expected
+            && (can_spill || checks_in_place && on_disk.contains(&work.inputs[0]))
+        {
+            on_disk.extend(work.outputs());
         }
         let usage = usages.entry(work.place).or_default();
-        if let Some(Action::Write(shard, kinds)) = &work.action
-            && kinds.iter().any(|kind| matches!(kind, UpdateKind::Assign | UpdateKind::Add))
-        {
-            usage.replaced_bytes += shard_bytes(&[flow.graph.variable(shard.variable)], shard.index as usize);
+        if let Some(Action::Write(shard, kinds)) = &work.action {
+            let replaces = kinds.iter().any(|kind| matches!(kind, UpdateKind::Assign | UpdateKind::Add))
+                && !work.inputs.iter().any(|wire| on_disk.contains(wire));
+            let variable = flow.graph.variable(shard.variable);
+            let replaced = if replaces { shard_bytes(&[variable], shard.index as usize) } else { 0 };
+            let written = replaced + work.inputs.iter().map(|wire| held[wire.index()]).sum::<u64>();
+            usage.replaced_bytes += replaced;
+            usage.written_bytes += written;
+            by_variable[shard.variable.index()] = written.max(by_variable[shard.variable.index()]);
         }
         usage.bytes += work.outputs().map(|wire| held[wire.index()]).sum::<u64>();
         usage.peak_with_replaced_bytes =
@@ -162,7 +225,7 @@ fn peaks(flow: &Flow, net: &Net, order: &[u32]) -> Vec<(TaskId, Usage)> {
     let of_task = |(place, usage)| if let Place::Task(task) = place { Some((task, usage)) } else { None };
     let mut peaks: Vec<_> = usages.into_iter().filter_map(of_task).collect();
     peaks.sort_by_key(|(task, _)| *task);
-    peaks
+    (peaks, by_variable)
 }
 
 /// For each wire, whether its size is more than a guess. A node's types say that of its own results. Whatever only deals, joins

@@ -128,11 +128,15 @@ impl<M: Machine> RaftSnapshotBuilder<Types> for Replica<M> {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (state, meta) = {
+        let (state, meta, last_bytes) = {
             let held = self.held();
-            (held.state.clone(), held.applied.clone())
+            (
+                held.state.clone(),
+                held.applied.clone(),
+                held.snapshot.as_ref().map_or(0, |it| it.snapshot.len()),
+            )
         };
-        let bytes = off_thread(move || encode_state(&state)).await?;
+        let bytes = off_thread(move || encode_state(&state, last_bytes)).await?;
         let snapshot = Snapshot { meta, snapshot: bytes };
         self.keep(snapshot.clone()).await?;
         Ok(snapshot)

@@ -35,7 +35,7 @@ pub(super) async fn found<M: Machine>(node: &Node<M>, discovery: &Discovery, pla
     let state = off_thread(move || {
         let mut state = old_log.map_or_else(|| Ok(M::default()), |old_log| old_log.state(format))?;
         state.shed();
-        encode_state(&state)
+        encode_state(&state, 0)
     });
     let state = state.await.map_err(|error| node.folder_error(error))?;
     let bootstrap = describe(discovery, plan)?;

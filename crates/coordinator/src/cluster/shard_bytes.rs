@@ -13,6 +13,8 @@ use stepwise_protocol::coverage::count_work;
 #[derive(Debug, Default)]
 pub(crate) struct ShardBytes {
     by_workspace: BTreeMap<WorkspaceId, BTreeMap<TaskId, u64>>,
+    /// How much of that is in sparse variables, for the workspaces that have any.
+    sparse_by_workspace: BTreeMap<WorkspaceId, BTreeMap<TaskId, u64>>,
     /// With the number of workspaces that have a shard there, since a shard may be empty.
     by_task: BTreeMap<TaskId, (u64, u32)>,
     stale: BTreeSet<WorkspaceId>,
@@ -35,14 +37,29 @@ impl ShardBytes {
     }
 
     pub fn by_task(&mut self, ledger: &Ledger) -> BTreeMap<TaskId, u64> {
+        self.catch_up(ledger);
+        self.by_task.iter().map(|(&task, &(bytes, _))| (task, bytes)).collect()
+    }
+
+    pub fn has_any(&mut self, ledger: &Ledger, id: WorkspaceId, task: TaskId) -> bool {
+        self.catch_up(ledger);
+        self.by_workspace.get(&id).is_some_and(|own| own.contains_key(&task))
+    }
+
+    pub fn sparse_by_task(&mut self, ledger: &Ledger, id: WorkspaceId) -> BTreeMap<TaskId, u64> {
+        self.catch_up(ledger);
+        self.sparse_by_workspace.get(&id).cloned().unwrap_or_default()
+    }
+
+    fn catch_up(&mut self, ledger: &Ledger) {
         while let Some(id) = self.stale.pop_first() {
             self.forget(id);
             ledger.workspaces.get(&id).into_iter().for_each(|state| self.count(id, state));
         }
-        self.by_task.iter().map(|(&task, &(bytes, _))| (task, bytes)).collect()
     }
 
     fn forget(&mut self, id: WorkspaceId) {
+        self.sparse_by_workspace.remove(&id);
         for (task, bytes) in self.by_workspace.remove(&id).into_iter().flatten() {
             let (all_bytes, workspaces) = self.by_task.remove(&task).expect("it was counted");
             self.by_task.extend((workspaces > 1).then(|| (task, (all_bytes - bytes, workspaces - 1))));
@@ -54,7 +71,11 @@ impl ShardBytes {
         for entry in state.metadata.catalog.values() {
             count_work(entry.homes.len());
             for (shard, task) in entry.holdings() {
-                *own.entry(task).or_default() += entry.declaration.shard_bytes(shard);
+                let bytes = entry.declaration.shard_bytes(shard);
+                *own.entry(task).or_default() += bytes;
+                if entry.declaration.variable.is_sparse() {
+                    *self.sparse_by_workspace.entry(id).or_default().entry(task).or_default() += bytes;
+                }
             }
         }
         for (&task, bytes) in own.iter() {

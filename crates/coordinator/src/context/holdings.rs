@@ -42,6 +42,15 @@ impl Context {
         self.shard_bytes.borrow_mut().by_task(&self.ledger)
     }
 
+    pub fn has_shards_on(&self, id: WorkspaceId, task: TaskId) -> bool {
+        self.shard_bytes.borrow_mut().has_any(&self.ledger, id, task)
+    }
+
+    /// What a workspace's tables' pending gradients take on each task.
+    pub fn pending_gradient_bytes(&self, id: WorkspaceId) -> BTreeMap<TaskId, u64> {
+        self.shard_bytes.borrow_mut().sparse_by_task(&self.ledger, id)
+    }
+
     /// Panics if a change has moved a copy unnoticed.
     pub fn assert_shard_bytes(&self) {
         assert_eq!(self.shard_bytes(), ShardBytes::new(&self.ledger).by_task(&self.ledger));

@@ -299,6 +299,7 @@ impl Plans {
     pub fn uninstall_all(&mut self, cx: &mut Context) {
         let routes = self.entries.values().filter_map(PlanEntry::route).chain(&self.retired);
         routes.for_each(|route| route.uninstall(cx));
+        cx.tenants.step_rooms.forget_workspace(self.id);
     }
 
     /// Uninstalls the retired plans that no running step holds.
@@ -340,7 +341,7 @@ impl Plans {
         // A step that takes longer than that must not be restarted for ever.
         let is_slow = longest_run >= SINGLY_FOR / 2;
         self.single.retain(|_, since| is_slow || cx.now - *since < SINGLY_FOR);
-        let Self { entries, retired, .. } = self;
+        let Self { id, entries, retired, .. } = self;
         let in_use = entries.values().filter(|entry| Arc::strong_count(&entry.compiled) > 1);
         let in_use: BTreeSet<_> = in_use.map(|entry| entry.compiled.fingerprint).collect();
         entries.retain(|_, entry| {
@@ -352,6 +353,9 @@ impl Plans {
                 entry.compiled.original().is_some_and(|original| in_use.contains(&original));
             let is_wanted = cx.now - entry.wanted_at < if is_live_variant { VARIANT_LINGER } else { LINGER };
             retired.extend(entry.installation.take_if(|_| !is_wanted).map(|installation| installation.route));
+            if !is_wanted {
+                cx.tenants.step_rooms.release(*id, entry.compiled.fingerprint.0);
+            }
             is_wanted
         });
         self.uninstall_retired(cx);

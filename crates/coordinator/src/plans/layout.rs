@@ -6,9 +6,10 @@ use stepwise_graph::{Sharding, Variable};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::Plan;
 use stepwise_program::{Homes, MachineId, MachinePlan, Standbys, TaskId};
-use stepwise_protocol::VariableId;
+use stepwise_protocol::{VariableId, WorkspaceId};
 
 use crate::context::Context;
+use crate::planner::Fingerprint;
 
 /// One of a step's variables, and where it is.
 pub(super) type Binding = (VariableId, Homes, Standbys, Sharding);
@@ -35,6 +36,11 @@ impl Layout {
     pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
         let machines = self.plan.machines.iter();
         machines.flat_map(|(&machine, part)| part.tasks.keys().map(move |&index| TaskId { machine, index }))
+    }
+
+    /// Has shards leave the room that its steps need.
+    pub(super) fn note_room(&self, cx: &mut Context, id: WorkspaceId, step: Fingerprint) {
+        cx.note_step_room((id, step.0), (&self.plan.model, &self.variables), self.tasks());
     }
 
     /// Whether its variables are still there, and divided as they were.

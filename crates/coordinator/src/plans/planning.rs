@@ -268,6 +268,7 @@ impl Plans {
 
     /// Makes this a step's plan. If it was chosen only for its speed, the old one is kept to fall back on.
     fn adopt(&mut self, cx: &mut Context, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
+        layout.note_room(cx, self.id, fingerprint);
         let entry = self.entry(fingerprint);
         let is_same =
             |old: &Layout| old.plan.root == layout.plan.root && old.plan.machines == layout.plan.machines;

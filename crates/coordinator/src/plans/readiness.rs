@@ -69,7 +69,7 @@ impl Plans {
         let (route, is_installed) = (installation.route.clone(), installation.unanswered.is_empty());
         if cx.installs.insert(route.plan, self.id).is_none() {
             let layout = self.entries[&fingerprint].layout.as_ref().expect("it has just been installed");
-            cx.reserve_for_plan(route.plan, |task| route.uses(task), &layout.plan.model);
+            layout.note_room(cx, self.id, fingerprint);
             if self.entries[&fingerprint].compiled.reads_data() {
                 cx.data_readers.insert(route.plan, route.tasks().collect());
             }

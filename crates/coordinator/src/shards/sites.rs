@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::{Constraint, TaskKind};
 use stepwise_ledger::catalog::Entry;
 use stepwise_ledger::workspace::Metadata;
-use stepwise_planner::{MissingCopy, standby_beside, unsteady_holders};
+use stepwise_planner::{Cluster, MissingCopy, standby_beside, unsteady_holders};
 use stepwise_program::TaskId;
 use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 
 use super::layout::{Group, Host, Layout, Site, Unit};
 use crate::context::Context;
+use crate::sharing::tenants::StepRoom;
 
 /// A new standby follows those of the variables that were made within this many of its own. A search of all, for each of thousands
 /// of shards, would hold up the leader.
@@ -91,7 +92,28 @@ impl<'a> Sites<'a> {
         });
         let leaving = entry.holders(shard.index).filter(|task| !staying.contains(task)).collect();
         let variable = &entry.declaration.variable;
-        MissingCopy { variable, shard: shard.index, holders: staying, leaving, beside }
+        MissingCopy { variable, shard: shard.index, holders: staying, leaving, beside, step_bytes: 0 }
+    }
+
+    /// Counts as used what other users need of some tasks, and what the workspace's own `steps` do for its copies, `coming` ones too.
+    ///
+    /// Rule: a copy that nobody has asked for takes no memory that its own workspace's steps need.
+    pub fn leaving_room(
+        self,
+        hosts: Cluster,
+        steps: &StepRoom,
+        coming: impl Iterator<Item = (ShardId, TaskId)>,
+    ) -> Cluster {
+        let (mut hosts, mut needed) = (self.cx.leaving_room(hosts, self.id, 0), steps.apart_from_writes());
+        let held = self
+            .shards()
+            .flat_map(|(shard, entry)| entry.holders(shard.index).map(move |task| (shard, task)));
+        for (ShardId { variable, index }, task) in held.chain(coming) {
+            let entry = self.metadata.catalog.get(&variable).filter(|it| (index as usize) < it.homes.len());
+            *needed.entry(task).or_default() += entry.map_or(0, |it| steps.beside_copy(variable, it, index));
+        }
+        hosts.tasks.iter_mut().for_each(|task| task.used_bytes += needed.get(&task.id).unwrap_or(&0));
+        hosts
     }
 
     /// The same view, with another catalog.
@@ -120,7 +142,8 @@ impl<'a> Sites<'a> {
         let holdings = self.metadata.catalog.values().flat_map(Entry::holdings);
         let holders: BTreeSet<_> = holdings.map(|(_, task)| task).collect();
         let used: Vec<_> = hosts.tasks.iter().map(|task| task.used_bytes).collect();
-        let tasks = cx.leaving_room(hosts, self.id, 0).tasks.into_iter().zip(used);
+        let steps = cx.tenants.step_rooms.with_former_of(self.id);
+        let tasks = self.leaving_room(hosts, &steps, std::iter::empty()).tasks.into_iter().zip(used);
         let host = |(task, used): (stepwise_planner::Task, u64)| {
             let memory = task.spec.memory_bytes;
             let is_new = newcomers.contains(&task.id) || !holders.contains(&task.id);

@@ -11,6 +11,7 @@ use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::keeps::check_checkpoint_name;
+use stepwise_protocol::limits::Limit;
 
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
@@ -176,10 +177,19 @@ pub(super) fn check_room_for_name(
     state: &Arc<SavedState>,
 ) -> Result<(), Error> {
     let (bytes, most) =
-        (cx.metadata(id).named_manifest_bytes(state), cx.settings.manifest_bytes / NAMED_SHARE_DIVISOR);
+        (cx.metadata(id).named_manifest_bytes(Some(state)), cx.settings.manifest_bytes / NAMED_SHARE_DIVISOR);
     if bytes > most {
         return Err(Error::Checkpoint(format!(
             "the list of the named checkpoints' variables and parts would take {bytes} bytes, and may take {most}: release one"
+        )));
+    }
+    // Rule: the masters hold those lists in memory, so all of a user's workspaces share that room.
+    let (all_bytes, most) =
+        (bytes + cx.used_elsewhere(id, |it| it.named_bytes), most.max(cx.limit_in(id, Limit::RecordBytes)));
+    if all_bytes > most {
+        return Err(Error::Checkpoint(format!(
+            "the lists of the named checkpoints in all of your workspaces would take {all_bytes} bytes, and may take {most}: \
+             release one, or have the limit 'record_bytes' raised above that"
         )));
     }
     Ok(())

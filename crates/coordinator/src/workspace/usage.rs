@@ -27,6 +27,8 @@ pub struct StoreBytes {
     /// Those that stay only as the ends of loops, oldest first.
     spares: Vec<Serial>,
     spare_bytes: u64,
+    /// What the lists of the named checkpoints take.
+    named_bytes: u64,
     /// The checkpoints then, how many variables there were, the id of the next, and how many parts were damaged.
     counted_at: (Vec<Serial>, usize, VariableId, usize),
     counted_keeps: Keeps,
@@ -39,6 +41,8 @@ impl StoreBytes {
         let is_missing = |part: &Part| saving.damaged().get(&part.path).is_some_and(|it| it.is_missing);
         if self.counted_at != now || self.counted_keeps != metadata.keeps {
             (self.counted_at, self.counted_keeps) = (now, metadata.keeps.clone());
+            self.named_bytes =
+                if metadata.keeps.name_count() == 0 { 0 } else { metadata.named_manifest_bytes(None) };
             self.spares = metadata.spare_checkpoints(newest);
             self.bytes = metadata.store_bytes(&self.spares, is_missing);
             self.spare_bytes =
@@ -59,6 +63,7 @@ impl Workspace {
             snapshots: self.snapshots.count() as u64,
             store_bytes: self.store_bytes.bytes,
             spare_store_bytes: self.store_bytes.spare_bytes,
+            named_bytes: self.store_bytes.named_bytes,
             store_chores: at_store.len() as u64,
             store_tasks: (BTreeSet::from_iter(at_store).len() + self.plans.uploading_agents().len()) as u64,
             priority: cx.priority(self.id),

@@ -7,7 +7,7 @@ use stepwise_program::{Homes, Standbys};
 
 use crate::flow::Flow;
 use crate::links::Links;
-use crate::lower::{self, Ownable};
+use crate::lower::{self, Holders, Ownable};
 use crate::net::Net;
 use crate::partition::{self, Message};
 use crate::place::{self, Placement};
@@ -44,13 +44,7 @@ struct Draft {
 
 impl Draft {
     fn model(&self) -> Model {
-        Model::new(
-            &self.net,
-            &self.messages,
-            &self.order,
-            self.fit.most_in_flight,
-            self.fit.step_bytes.clone(),
-        )
+        Model::new(&self.net, &self.messages, &self.order, self.fit.most_in_flight, self.fit.step.clone())
     }
 }
 
@@ -62,12 +56,22 @@ impl<'a> Drafter<'a> {
     /// A placement's plan, with the form of exchange that suits it best or else with that of the precedent.
     pub fn plan(
         &self,
-        placement: Placement,
+        mut placement: Placement,
         precedent: Option<&Precedent>,
     ) -> Result<(Plan, Vec<Homes>), GraphError> {
         let (Request { homes, standbys, placer, costs, .. }, flow) = (*self.request, self.flow);
         let standbys =
             place::place_standbys(flow.graph.variables(), (homes, standbys), &placement.homes, self.cluster)?;
+        for ((variable, standbys), _) in
+            flow.graph.variables().iter().zip(&standbys).zip(homes).filter(|it| it.1.is_none())
+        {
+            for (shard, tasks) in standbys.iter().enumerate() {
+                for at in tasks.iter().filter_map(|&task| self.cluster.position(task)) {
+                    let free_bytes = &mut placement.free_bytes[at];
+                    *free_bytes = free_bytes.saturating_sub(place::shard_bytes(&[variable], shard));
+                }
+            }
+        }
         let placed = Placed { ownable: Ownable::find(flow, &placement), placement, standbys };
         let (placed, draft, judged) = self.choose(placed, precedent)?;
         let judge = || {
@@ -100,18 +104,31 @@ impl<'a> Drafter<'a> {
         Ok((plan, placement.homes))
     }
 
+    /// Rule: a choice that is made for speed falls back if it does not fit.
     fn draft(&self, placed: &Placed, choices: Choices) -> Result<Draft, GraphError> {
+        let quick = self.draft_with(placed, choices, Holders::Help);
+        let excess = |draft: &Result<Draft, _>| draft.as_ref().map_or(u64::MAX, |it| it.fit.excess_bytes);
+        if excess(&quick) == 0 {
+            return quick;
+        }
+        let frugal = self.draft_with(placed, choices, Holders::OnlyHold);
+        if excess(&frugal) < excess(&quick) { frugal } else { quick }
+    }
+
+    fn draft_with(&self, placed: &Placed, choices: Choices, holders: Holders) -> Result<Draft, GraphError> {
         let (&Self { flow, cluster, links, .. }, costs) = (self, self.request.costs);
         let mut net = lower::lower(
             flow,
             cluster,
-            &placed.placement,
+            (&placed.placement, &placed.standbys),
             &placed.ownable,
-            choices,
+            (choices, holders),
             self.request.memory_limit,
         );
         let free_bytes = |task| cluster.position(task).map_or(0, |at| placed.placement.free_bytes[at]);
-        lower::delegate_to_tasks(&mut net, costs, free_bytes);
+        if holders == Holders::Help {
+            lower::delegate_to_tasks(&mut net, costs, free_bytes);
+        }
         let net = partition::insert_transfers(net, links, costs);
         let net = partition::mirror_writes(net, &placed.standbys, links, costs);
         let fit = || {

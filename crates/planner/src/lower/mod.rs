@@ -31,7 +31,7 @@ use routers::Load;
 use rustc_hash::FxHashMap;
 use slices::Candidates;
 use stepwise_graph::{NodeId, Op, Pure, Value};
-use stepwise_program::{Action, ExchangeForm, MachineId, Place, TaskId};
+use stepwise_program::{Action, ExchangeForm, MachineId, Place, Standbys, TaskId};
 use stepwise_tensor::Tensor;
 use variables::Writes;
 
@@ -46,18 +46,29 @@ const SMALL_BYTES: u64 = 16 << 10;
 /// A weight of this size, and its gradient, travel as soon as they are made, while other layers are being worked on.
 const LAYER_BYTES: u64 = 1 << 20;
 
+/// What is asked of the tasks that hold variables, whose memory is mostly taken.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Holders {
+    /// They also route ids, pool rows and sum replicas' gradients, wherever that is quicker.
+    Help,
+    /// All that is left to the agents and the replicas' tasks.
+    OnlyHold,
+}
+
 pub(crate) fn lower(
     flow: &Flow,
     cluster: &Cluster,
-    placement: &Placement,
+    (placement, standbys): (&Placement, &[Standbys]),
     ownable: &Ownable,
-    Choices { form, prefers_relays }: Choices,
+    (Choices { form, prefers_relays }, holders): (Choices, Holders),
     limit: &MemoryLimit,
 ) -> Net {
     let mut lowering = Lowering {
         flow,
         cluster,
         placement,
+        standbys,
+        holders,
         prefers_relays,
         net: Net::new(limit.clone()),
         node: NodeId(0),
@@ -72,7 +83,7 @@ pub(crate) fn lower(
         pools: Pools::default(),
         candidates: Candidates::default(),
         load: Load::of(flow, placement),
-        makers: Makers::new(placement, form),
+        makers: Makers::new(placement, form, holders),
         found_keys: FxHashMap::default(),
         writes: Writes::new(flow),
         owners: Owners::default(),
@@ -113,6 +124,8 @@ struct Lowering<'a> {
     flow: &'a Flow<'a>,
     cluster: &'a Cluster,
     placement: &'a Placement,
+    standbys: &'a [Standbys],
+    holders: Holders,
     prefers_relays: bool,
     net: Net,
     /// The node being lowered.

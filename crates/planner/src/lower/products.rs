@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use stepwise_graph::{NodeId, Op, Pure};
 use stepwise_program::{Action, ExchangeForm, Place, TaskId};
 
-use super::{LAYER_BYTES, Lowering};
+use super::{Holders, LAYER_BYTES, Lowering};
 use crate::net::{WireId, Wires, Work};
 use crate::place::Placement;
 
@@ -26,11 +26,17 @@ pub(super) struct Makers(BTreeMap<TaskId, f64>);
 
 impl Makers {
     /// There are none unless one machine holds all the variables, and they have no owners.
-    pub fn new(placement: &Placement, form: ExchangeForm) -> Self {
+    pub fn new(placement: &Placement, form: ExchangeForm, holders: Holders) -> Self {
         let homes = Vec::from_iter(placement.homes.iter().flatten());
         let is_local =
             form == ExchangeForm::Direct && homes.iter().all(|home| home.machine == homes[0].machine);
-        Self(homes.into_iter().filter(|_| is_local).map(|&task| (task, 0.0)).collect())
+        Self(
+            homes
+                .into_iter()
+                .filter(|_| is_local && holders == Holders::Help)
+                .map(|&task| (task, 0.0))
+                .collect(),
+        )
     }
 }
 

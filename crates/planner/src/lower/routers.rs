@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use stepwise_graph::{NodeId, Op};
 use stepwise_program::{Place, TaskId};
 
+use super::Holders;
 use super::exchange::{Builder, Exchange, Lane, count};
 use crate::flow::{Flow, Layout, row_bytes};
 use crate::net::Dispatch;
@@ -75,7 +76,7 @@ impl Builder<'_, '_> {
             ),
             _ => false,
         };
-        if suits_holder {
+        if suits_holder && self.lowering.holders == Holders::Help {
             self.route_on_holder(sources, tasks)
         } else if suits_tasks {
             self.route_on_tasks(&sources, tasks)

@@ -143,7 +143,7 @@ impl Lowering<'_> {
         members
     }
 
-    /// The candidates that only give a whole update its value, on a task that has no room for all such values, with their writes.
+    /// The candidates that only give a whole update its value, with their writes, if the task of any copy has no room for all such values.
     fn new_values_without_room(&self, readers: &[Vec<usize>]) -> BTreeMap<usize, usize> {
         let (work, mut by_task) = (&self.net.work, BTreeMap::<_, Vec<(usize, usize)>>::new());
         let only_reader = |&at: &usize| {
@@ -158,11 +158,14 @@ impl Lowering<'_> {
                     .then(|| only_reader(at))?
             });
             if let Some(write) = later.find(|&at| matches!(work[at].action, Some(Action::Write(..))))
-                && let (Place::Task(task), Some(Action::Write(_, kinds))) =
+                && let (Place::Task(home), Some(Action::Write(shard, kinds))) =
                     (work[write].place, &work[write].action)
                 && kinds.iter().any(|kind| matches!(kind, UpdateKind::Assign | UpdateKind::Add))
             {
-                by_task.entry(task).or_default().push((position, write));
+                for &task in self.standbys[shard.variable.index()][shard.index as usize].iter().chain([&home])
+                {
+                    by_task.entry(task).or_default().push((position, write));
+                }
             }
         }
         by_task.retain(|&task, values| {

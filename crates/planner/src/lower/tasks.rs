@@ -14,9 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_program::{Action, MachineId, Place, TaskId};
 
-use super::Lowering;
 use super::exchange::{Builder, DISTINCT_SHARE, Exchange, Lane, count};
 use super::relays::MOST_PEERS;
+use super::{Holders, Lowering};
 use crate::Costs;
 use crate::fan::local_subtrees;
 use crate::net::{Dispatch, WireId, Wires, stripes_of};
@@ -110,7 +110,8 @@ impl Lowering<'_> {
             self.flow.readers(self.node).iter().find_map(|reader| self.placement.tasks[reader.index()]);
         let user = user.filter(|task| task.machine == machine && terms.len() == spread.len());
         let wanted = stripes.min(self.load.parts_beside_replicas(costs.touch(bytes)));
-        let tasks = user.and_then(|user| self.holders_beside(user, wanted)).unwrap_or(tasks);
+        let helper = user.filter(|_| self.holders == Holders::Help);
+        let tasks = helper.and_then(|user| self.holders_beside(user, wanted)).unwrap_or(tasks);
         let action = Action::TreeSum { leaves: (first_replica..).take(terms.len()).collect() };
         if let [only] = tasks[..] {
             return Some(self.emit_pass(action, Place::Task(only), terms.into(), &[size], 0)[0]);

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::Pure;
+use stepwise_graph::ops::Ending;
 use stepwise_program::{Action, Place, ShardRef, Standbys, TaskId};
 
 use crate::Costs;
@@ -35,7 +36,10 @@ pub(crate) fn mirror_writes(net: Net, standbys: &[Standbys], links: &Links, cost
         let seconds: f64 = with_arithmetic.difference(&writes).map(|&at| mirror.net.work[at].seconds).sum();
         let pays =
             saved.is_some_and(|saved| saved > 0 && seconds <= ARITHMETIC_FOR_BYTES * costs.frame(saved));
-        mirror.repeat(if pays { &with_arithmetic } else { &writes }, standby);
+        // The standby may have no room to receive a value that goes by way of a file.
+        let is_spilled = |&at: &usize| matches!(&mirror.net.work[at].action, Some(Action::InSlices(it)) if it.ending == Ending::Spilled);
+        let must = with_arithmetic.iter().any(is_spilled);
+        mirror.repeat(if pays || must { &with_arithmetic } else { &writes }, standby);
     }
     mirror.net
 }

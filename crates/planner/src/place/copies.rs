@@ -29,6 +29,8 @@ pub struct MissingCopy<'a> {
     pub leaving: Vec<TaskId>,
     /// Where a shard that it is used with has its copy.
     pub beside: Option<TaskId>,
+    /// What steps will need beside it, to write it.
+    pub step_bytes: u64,
 }
 
 /// A task for each missing copy, where one has room.
@@ -37,12 +39,16 @@ pub struct MissingCopy<'a> {
 /// equals the next machine wins, so that one machine's writes go to one other, in one frame.
 pub fn place_copies(missing_copies: &[MissingCopy], cluster: &Cluster) -> Vec<Option<TaskId>> {
     let mut families = BTreeMap::<_, Vec<usize>>::new();
-    for (at, MissingCopy { variable, shard, holders, leaving, beside }) in missing_copies.iter().enumerate() {
+    for (at, MissingCopy { variable, shard, holders, leaving, beside, .. }) in
+        missing_copies.iter().enumerate()
+    {
         families.entry((holders, leaving, variable.shards, shard, beside)).or_default().push(at);
     }
     let bytes = |family: &[usize]| {
-        let bytes =
-            |&at: &usize| shard_bytes(&[missing_copies[at].variable], missing_copies[at].shard as usize);
+        let bytes = |&at: &usize| {
+            let MissingCopy { variable, shard, step_bytes, .. } = missing_copies[at];
+            shard_bytes(&[variable], shard as usize).saturating_add(step_bytes)
+        };
         family.iter().map(bytes).fold(0, u64::saturating_add)
     };
     let mut families: Vec<_> = families.into_values().collect();
@@ -104,6 +110,7 @@ pub(crate) fn place_standbys(
                     holders: vec![home],
                     leaving: Vec::new(),
                     beside,
+                    step_bytes: 0,
                 });
                 owners.push(at);
             }

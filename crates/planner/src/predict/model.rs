@@ -6,8 +6,9 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use stepwise_graph::{NodeId, VariableRef};
-use stepwise_program::{Action, Place, REACH, Register, ShardRef, Takeover, TaskId};
+use stepwise_program::{Action, Place, REACH, Register, ShardRef, Takeover};
 
+use crate::memory::StepMemory;
 use crate::net::{Net, WireId};
 use crate::partition::Message;
 
@@ -21,7 +22,7 @@ pub struct Model {
     pub(super) jobs: Arc<Vec<Job>>,
     pub(super) places: Vec<Place>,
     pub(super) most_in_flight: u32,
-    step_bytes: BTreeMap<TaskId, u64>,
+    step_memory: Option<StepMemory>,
     /// How many steps can be on the chain at once.
     pub(super) overlap: u32,
     pub(super) has_owners: bool,
@@ -61,9 +62,13 @@ impl Model {
         messages: &[Message],
         order: &[u32],
         most_in_flight: u32,
-        step_bytes: BTreeMap<TaskId, u64>,
+        step_memory: StepMemory,
     ) -> Self {
-        let model = Self { overlap: net.overlap, step_bytes, ..Self::without_jobs(most_in_flight) };
+        let model = Self {
+            overlap: net.overlap,
+            step_memory: Some(step_memory),
+            ..Self::without_jobs(most_in_flight)
+        };
         let (processes, needs, stores, owned) = Default::default();
         let jobs = Vec::with_capacity(2 * messages.len() + net.work.len());
         let mut builder =
@@ -79,7 +84,7 @@ impl Model {
             jobs: Arc::default(),
             places: Vec::new(),
             most_in_flight,
-            step_bytes: BTreeMap::new(),
+            step_memory: None,
             overlap: 1,
             has_owners: false,
             looks_ahead: false,
@@ -91,9 +96,9 @@ impl Model {
         self.most_in_flight
     }
 
-    /// The most that one step holds on a task, if that is known.
-    pub fn step_bytes(&self, task: TaskId) -> Option<u64> {
-        self.step_bytes.get(&task).copied()
+    /// What one step is expected to hold, if that is known.
+    pub fn step_memory(&self) -> Option<&StepMemory> {
+        self.step_memory.as_ref()
     }
 
     /// About how many instructions a step runs.
@@ -105,9 +110,11 @@ impl Model {
     pub(crate) fn follow(&mut self, takeover: Takeover, most_in_flight: u32) {
         self.places.iter_mut().for_each(|place| *place = takeover.successor_of(*place));
         self.most_in_flight = self.most_in_flight.min(most_in_flight);
-        for (task, bytes) in std::mem::take(&mut self.step_bytes) {
-            if let Place::Task(heir) = takeover.successor_of(Place::Task(task)) {
-                *self.step_bytes.entry(heir).or_default() += bytes;
+        for needs in self.step_memory.iter_mut().flat_map(|it| [&mut it.by_task, &mut it.apart_from_writes]) {
+            for (task, bytes) in std::mem::take(needs) {
+                if let Place::Task(heir) = takeover.successor_of(Place::Task(task)) {
+                    *needs.entry(heir).or_default() += bytes;
+                }
             }
         }
     }

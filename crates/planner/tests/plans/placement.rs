@@ -216,6 +216,7 @@ fn a_long_list_of_tasks_is_not_gone_through_for_each_shard_that_wants_a_copy() {
     variable.constraint = on(&vec!["parameter-2"; 2_000_000]);
     let (home, variable) = (named(&cluster, "parameter-0"), &variable);
     let missing = (0..shards).map(|shard| MissingCopy {
+        step_bytes: 0,
         variable,
         shard,
         holders: vec![home],

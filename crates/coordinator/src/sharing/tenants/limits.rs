@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
-use stepwise_planner::{Cluster, Model, Task};
+use stepwise_planner::{Cluster, Task};
 use stepwise_program::TaskId;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::limits::{Exceeded, Limit};
@@ -17,8 +17,6 @@ use crate::settings::PAYLOAD_BYTES;
 /// Users' variables leave a sixteenth of each task for steps, up to this much. A user who has more than that in all
 /// leaves as much again, so that there is always room for a newcomer.
 const HEADROOM_BYTES: u64 = 128 << 20;
-/// A plan reserves room on each task for up to this many of its steps, since one may hold more than was predicted.
-const STEPS_RESERVED: u64 = 2;
 /// However full a task is, each user may have programs there of its headroom's size, or of this if that is more.
 const LEAST_PROGRAM_BYTES: u64 = 8 << 20;
 /// A user who has a quota, and no limit on the store, may keep this many times the quota there. Each of five checkpoints may
@@ -205,33 +203,11 @@ impl Context {
         sums
     }
 
-    /// Notes what a plan that has just been installed needs on each task. Where that is not known, its steps in flight fit at least.
-    pub fn reserve_for_plan(&mut self, plan: PlanId, uses: impl Fn(TaskId) -> bool, model: &Model) {
-        let tasks = self.whole_cluster().tasks.into_iter().filter(|task| uses(task.id));
-        let needs = tasks.map(|task| {
-            let free = task.spec.memory_bytes.saturating_sub(task.used_bytes);
-            let share = free / u64::from(model.most_in_flight().max(1));
-            (task.id, model.step_bytes(task.id).map_or(share, |bytes| share.min(STEPS_RESERVED * bytes)))
-        });
-        self.tenants.reservations.retain(|plan, _| self.installs.contains_key(plan));
-        self.tenants.reservations.insert(plan, needs.collect());
-    }
-
     /// Counts as used whatever a workspace's shards must leave free, if they are to grow by `new_bytes`.
     ///
     /// Rule: new shards take no memory that another user's running steps need.
     pub fn leaving_room(&self, mut cluster: Cluster, id: WorkspaceId, new_bytes: u64) -> Cluster {
-        let (tenant, priority, mut reserved) = (self.tenant_id(id), self.priority(id), BTreeMap::new());
-        for (plan, needs) in &self.tenants.reservations {
-            let other = self.installs.get(plan).filter(|other| self.ledger.workspaces.contains_key(other));
-            if other.is_some_and(|&other| self.tenant_id(other) != tenant && self.priority(other) >= priority)
-            {
-                for &(task, bytes) in needs {
-                    let most: &mut u64 = reserved.entry(task).or_default();
-                    *most = bytes.max(*most);
-                }
-            }
-        }
+        let reserved = self.reserved_by_others(id);
         let held = self.metadata_beside(id).map(Metadata::bytes).fold(new_bytes, u64::saturating_add);
         let is_user = self.metadata(id).owner.is_some();
         let programs = self.program_bytes(|_, _| true);

@@ -4,6 +4,7 @@
 //! its own, so that one careless job cannot hurt the others there either.
 
 mod limits;
+mod step_room;
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,9 @@ use stepwise_program::TaskId;
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::{PlanId, WorkspaceId};
 use twox_hash::XxHash3_128;
+
+pub(crate) use self::step_room::StepRoom;
+use self::step_room::StepRooms;
 
 /// While a higher priority is using the store, all who are outranked share one part in so many.
 const STORE_PARTS_IF_OUTRANKED: usize = 12;
@@ -39,6 +43,8 @@ pub(crate) struct Usage {
     pub store_bytes: u64,
     /// What the ends of old loops take beside that. They give way to anything else, so they count against nothing.
     pub spare_store_bytes: u64,
+    /// What its named checkpoints' lists take.
+    pub named_bytes: u64,
     /// The chores that are using the store, counting a task's loads or imports as one.
     pub store_chores: u64,
     /// The tasks that they are on, and the agents that take its uploads.
@@ -50,8 +56,7 @@ pub(crate) struct Usage {
 pub(crate) struct Tenants {
     /// By user and workspace, as of the last tick.
     usage: BTreeMap<(u32, WorkspaceId), Usage>,
-    /// For each installed plan, no less than one of its steps needs on each of its tasks.
-    reservations: BTreeMap<PlanId, Vec<(TaskId, u64)>>,
+    pub step_rooms: StepRooms,
     /// Those of each installed plan.
     programs: BTreeMap<PlanId, Programs>,
     /// The users who were using the store at the last tick.

@@ -1,32 +1,28 @@
 //! Rows of one tensor in a safetensors file. Everything here blocks.
 
-use std::collections::BTreeMap;
+mod entries;
+
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use serde::de::{self, MapAccess, Visitor};
-use serde::{Deserialize, Deserializer};
-use serde_json::value::RawValue;
+use serde::Deserialize;
 use stepwise_graph::Fit;
 use stepwise_tensor::{DType, Tensor};
 
+use self::entries::Entries;
 use crate::object::Object;
 use crate::watchdog::blocking;
 use crate::{DataError, Result, Roots};
 
 /// The size of the number that begins a safetensors file, and gives the length of its header.
 const LENGTH_BYTES: u64 = size_of::<u64>() as u64;
-/// The longest header of a safetensors file that is read. A task holds it twice, for a moment.
+/// The longest header of a safetensors file that is read.
 const MOST_HEADER_BYTES: u64 = 32 << 20;
-/// The most tensors that a safetensors file may have.
-const MOST_TENSORS: usize = 1 << 18;
-/// No tensor takes this much of a safetensors file's header.
-const MOST_ENTRY_BYTES: usize = 4096;
 /// The headers of safetensors files that a task is reading for one user take about this much at most. Those that it keeps take as much again.
-const HEADER_ROOM_BYTES: usize = 64 << 20;
+const HEADER_ROOM_BYTES: usize = 6 << 20;
 /// A read of a header looks for room this many times before it is given back.
 const LOOKS_FOR_ROOM: usize = 200;
 /// The pause between two looks for room for a header.
@@ -35,14 +31,8 @@ const PAUSE_FOR_ROOM: Duration = Duration::from_millis(10);
 const MOST_WAITING_FOR_ROOM: usize = 64;
 /// A wait for room for a header counts as progress for this long after the room has changed hands.
 const HANDOVER_LASTS: Duration = Duration::from_secs(4);
-/// What a tensor's entry takes in memory, beside its text.
-const ENTRY_OVERHEAD_BYTES: usize = 112;
-/// The shortest text that makes an entry of a safetensors file's header.
-const LEAST_ENTRY_BYTES: usize = 5;
 /// A tensor is read from a safetensors file in pieces of this size.
 const READ_BYTES: usize = 64 << 20;
-/// How many of a file's tensors an error names.
-const NAMES_SHOWN: usize = 12;
 const FOREIGN: &str = "it is not a safetensors file";
 
 /// A request for some rows of a tensor, which are to go into a variable.
@@ -114,36 +104,6 @@ struct Header {
     entries: Entries,
     /// Where the data that the entries refer to starts.
     data_start: u64,
-}
-
-/// The text of each tensor's entry. A tree of a header's values could take a hundred times the header.
-#[derive(Default)]
-struct Entries(BTreeMap<String, Box<RawValue>>);
-
-impl<'de> Deserialize<'de> for Entries {
-    fn deserialize<D: Deserializer<'de>>(header: D) -> std::result::Result<Self, D::Error> {
-        header.deserialize_map(Self::default())
-    }
-}
-
-impl<'de> Visitor<'de> for Entries {
-    type Value = Self;
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "at most {MOST_TENSORS} tensors")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> std::result::Result<Self, A::Error> {
-        while let Some((name, entry)) = map.next_entry::<String, &RawValue>()? {
-            if name != "__metadata__" && entry.get().len() <= MOST_ENTRY_BYTES {
-                self.0.insert(name, entry.to_owned());
-            }
-            if self.0.len() > MOST_TENSORS {
-                return Err(de::Error::invalid_length(self.0.len(), &self));
-            }
-        }
-        Ok(self)
-    }
 }
 
 #[derive(Deserialize)]
@@ -277,8 +237,10 @@ impl HeaderCache {
         // Whoever has the lock may be hung.
         let lock = || blocking(|| self.last.lock()).unwrap_or_else(PoisonError::into_inner);
         let look_up = |header: &Header, had_empty_room| {
-            let is_wanted = !read.is_optional || header.entries.0.contains_key(&read.tensor);
-            let entry = is_wanted.then(|| header.find(&read.tensor)).transpose()?;
+            let entry = header.entries.find(object, &read.tensor)?;
+            if entry.is_none() && !read.is_optional {
+                return Err(header.entries.lack_of(&read.tensor));
+            }
             Ok(Some(Found { entry, data_start: header.data_start, had_empty_room }))
         };
         let is_current = |header: &&Header| header.stamp == stamp_of(object);
@@ -295,8 +257,7 @@ impl HeaderCache {
         *last = None;
         let header = Header::read(object, length, memory)?;
         let found = look_up(&header, header.memory.was_alone);
-        let bytes = header.data_start as usize + header.entries.0.len() * ENTRY_OVERHEAD_BYTES;
-        *last = Share::of(&self.room.kept_bytes, bytes, HEADER_ROOM_BYTES)
+        *last = Share::of(&self.room.kept_bytes, header.entries.bytes(), HEADER_ROOM_BYTES)
             .map(|memory| Header { memory, ..header });
         found
     }
@@ -305,9 +266,7 @@ impl HeaderCache {
 impl HeaderRoom {
     /// Room to read a header whose text has this length, unless none comes free in time.
     fn await_reading(&self, length: u64, mut sleep: impl FnMut(Duration)) -> Option<Share> {
-        let most_entries = MOST_TENSORS.min(length as usize / LEAST_ENTRY_BYTES);
-        let most_bytes = 2 * length as usize + most_entries * ENTRY_OVERHEAD_BYTES;
-        let look = || Share::of(&self.reading_bytes, most_bytes, HEADER_ROOM_BYTES);
+        let look = || Share::of(&self.reading_bytes, Entries::most_bytes(length), HEADER_ROOM_BYTES);
         look().or_else(|| {
             let _place = Share::of(&self.waiting_reads, 1, MOST_WAITING_FOR_ROOM)?;
             (1..LOOKS_FOR_ROOM).find_map(|_| {
@@ -363,21 +322,8 @@ impl Header {
 
     fn read(object: &Object, length: u64, memory: Share) -> std::result::Result<Self, String> {
         let data_start = LENGTH_BYTES + length;
-        let text = object.read(LENGTH_BYTES..data_start).map_err(|error| error.to_string())?;
-        let entries = serde_json::from_slice(&text)
-            .map_err(|error| format!("{FOREIGN}: {:.200}", error.to_string()))?;
+        let entries = Entries::read(object, LENGTH_BYTES..data_start)?;
         Ok(Self { stamp: stamp_of(object), memory, entries, data_start })
-    }
-
-    fn find(&self, tensor: &str) -> std::result::Result<Entry, String> {
-        let Some(entry) = self.entries.0.get(tensor) else {
-            let (count, shown) = (
-                self.entries.0.len(),
-                Vec::from_iter(self.entries.0.keys().take(NAMES_SHOWN).map(|name| format!("{name:.200}"))),
-            );
-            return Err(format!("it has no tensor '{tensor}'. Among its {count} are {shown:?}"));
-        };
-        serde_json::from_str(entry.get()).map_err(|_| FOREIGN.into())
     }
 }
 
