@@ -259,6 +259,7 @@ class Optimizer:
         variables = [variables] if isinstance(variables, sw.Variable) else list(dict.fromkeys(variables))
         found = zip(variables, sw.grad_or_none(loss, variables), strict=True)
         gradients = {variable: gradient for variable, gradient in found if gradient is not None}
+        gradients = {v: gradient for v, gradient in gradients.items() if not v._is_frozen()}
         if is_default:
             gradients = {v: gradient for v, gradient in gradients.items() if v._is_to_train()}
         if not gradients:
@@ -285,7 +286,8 @@ class Optimizer:
     ) -> sw.Update:
         """The step for (gradient, variable) pairs, for when the gradients need clipping or scaling first.
 
-        A variable whose gradient is None is left alone. The other arguments are as for `minimize`.
+        A variable whose gradient is None is left alone, as is one that is frozen in its PyTorch module. The
+        other arguments are as for `minimize`.
         """
         delay = as_int(delay, "optimizer", "the delay", range(delays.MOST_DELAY + 1))
         after = as_int(after, "optimizer", "after", range(2**53))
@@ -299,7 +301,7 @@ class Optimizer:
         for gradient, variable in pairs:
             if not isinstance(variable, sw.Variable):
                 raise graph_error("apply_gradients", f"{variable!r} is not a variable")
-            if gradient is None:
+            if gradient is None or variable._is_frozen():
                 continue
             if variable._refusal:
                 raise graph_error("optimizer", f"it will not train {variable.name!r}: {variable._refusal}")

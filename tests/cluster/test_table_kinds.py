@@ -254,3 +254,16 @@ def test_a_table_with_a_padding_row_takes_the_remainder_that_it_has_grown_to(nig
     assert rows(new, 2000, init=warm) == before
     with pytest.raises(sw.GraphError, match=r"its rows are for 1 \+ x % 2000"):
         rows(new, 1999, 2001, warm)
+
+
+@pytest.mark.parametrize("is_keyed", [False, True])
+def test_a_weight_that_is_named_after_a_table_does_not_grow_with_it(nights, is_keyed):
+    def train_both(rows):
+        g = sw.Graph()
+        table = sw.nn.KeyedEmbedding(g, "t", rows, 2) if is_keyed else g.variable("t", (rows, 2))
+        ids, fallback = g.input("ids", 8, "int64"), sw.nn.Embedding(g, "t/fallback", 16, 2)
+        nights[0].compile(updates=sw.optim.Adagrad().minimize((table[ids] + fallback(ids)).sum())).run(IDS)
+        return table
+
+    nights[0].grow(train_both(16), 2)
+    train_both(32)

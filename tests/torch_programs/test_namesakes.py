@@ -32,3 +32,23 @@ def test_a_variable_is_frozen_with_its_parameter_unless_that_is_for_another_load
     tensor.requires_grad = False
     assert not student.trainable
     assert not load(g, tensor, "teacher")[0].trainable and student.trainable
+
+
+def test_a_frozen_parameter_is_left_alone_though_it_is_listed():
+    g = sw.Graph()
+    frozen, thawed = (load(g, SimpleNamespace(requires_grad=it), str(it))[0] for it in (False, True))
+    with sw.serial() as session:
+        session.compile(
+            updates=sw.optim.SGD(1).minimize(100 * frozen + thawed, [frozen, thawed], clip_norm=1)
+        ).run()
+        assert [session.read(it) for it in (frozen, thawed)] == [0, -1]
+
+
+def test_a_parameter_that_two_modules_share_is_not_trained_apart():
+    g, shared = sw.Graph(), SimpleNamespace(requires_grad=True)
+    one, two, other = (g.variable(name, ()) for name in ("one", "two", "other"))
+    for tensors in {one: shared}, {two: shared, other: object()}:
+        Claims(g, tensors, None)
+    sw.optim.SGD(1).minimize(one + other)
+    with pytest.raises(sw.GraphError, match="trained apart"):
+        sw.optim.SGD(1).minimize(two + other)

@@ -5,11 +5,12 @@ from collections import OrderedDict
 import numpy as np
 import pytest
 import torch
-from idioms import run
+from idioms import Function, run
 from torch import nn
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 import stepwise as sw
+from stepwise.torch._verify.memory import memory_bytes
 
 IDS = torch.tensor([1, 2, 3])
 
@@ -102,3 +103,44 @@ def test_a_layer_that_its_state_dict_renames_is_served():
     with sw.serial() as session:
         weights = {it.name: session.read(it) for it in model.variables.values()}
     assert sw.torch.load_weights(make(), weights)(x).equal(module(x))
+
+
+def test_a_buffer_whose_elements_share_their_memory_is_served():
+    (module := nn.Module()).register_buffer("scale", torch.ones(3).expand(2, 3), persistent=False)
+    assert sw.torch.load_weights(module, {"scale": np.eye(2, 3, dtype="float32")}).scale.equal(
+        torch.eye(2, 3)
+    )
+
+
+def test_a_comparison_takes_no_more_than_a_containers_memory(tmp_path):
+    (limit := tmp_path / "memory.max").write_text("max\n")
+    assert memory_bytes(limit) == memory_bytes(tmp_path / "absent") > 4096
+    limit.write_text("4096\n")
+    assert memory_bytes(limit) == 4096
+
+
+def test_a_dict_may_have_another_order_than_the_example_unless_that_matters():
+    def by_name(features):
+        doubled = {name: 2 * x for name, x in features.items()}
+        return doubled | {"gap": doubled["a"] - doubled["b"]}
+
+    example, given = ({"a": torch.ones(3), "b": torch.ones(3)},), {"b": torch.ones(3), "a": torch.zeros(3)}
+    assert run(sw.torch.load(Function(by_name), example, sw.Graph())(given))["gap"].tolist() == [-2] * 3
+    model = sw.torch.load(Function(lambda it: torch.stack(list(it.values()))), example, sw.Graph())
+    with pytest.raises(sw.torch.UnsupportedModel, match="another order"):
+        model(given)
+
+
+def test_a_frozen_weight_is_not_trained_though_it_is_listed():
+    (module := Ranker()).items.requires_grad_(False)
+    model = sw.torch.load(module, IDS, sw.Graph())
+    with sw.serial() as session:
+        session.compile(updates=sw.optim.SGD(1).minimize(model(IDS).sum(), model.variables.values())).run()
+        assert model.state_dict(session)["items.weight"].equal(module.items.weight)
+
+
+def test_a_table_that_two_modules_share_is_not_trained_apart():
+    shared, g = nn.Embedding(8, 2), sw.Graph()
+    query, item = (sw.torch.load(nn.Sequential(shared, nn.Linear(2, 2)), IDS, g, prefix=it) for it in "qi")
+    with pytest.raises(sw.GraphError, match="trained apart"):
+        trained_by((query(IDS) * item(IDS)).sum())

@@ -11,7 +11,7 @@ import contextvars
 import hashlib
 import warnings
 from collections import defaultdict
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
@@ -82,7 +82,6 @@ def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Ha
             names[value] = (column.source or name) if by_source else name
             if column.buckets is not None:
                 columns[value] = Hash(column.buckets, column.reserve, True)
-    moduli: Any
     has_hash, moduli, values = nodes.native.id_sources(table._index, names)
     if is_by_key(table.name, graph.variables):
         return has_hash, set()

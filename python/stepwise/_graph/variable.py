@@ -94,6 +94,10 @@ class Variable(Tensor):
     def trainable(self, trainable: bool) -> None:
         self._trainable, self._original, self._disputed_at = trainable, None, None
 
+    def _is_frozen(self) -> bool:
+        """Whether PyTorch gives it no gradient, so that an optimizer leaves it alone even if it is listed."""
+        return self._original is not None and not self._original.requires_grad
+
     def _is_to_train(self) -> bool:
         """`trainable`, unless its declarations disagree."""
         if self._disputed_at is not None and self._role in (None, "Weight"):

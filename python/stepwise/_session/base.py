@@ -314,6 +314,7 @@ class Session(Backend):
 
         Its optimizer state goes with it, and graphs must then declare the new size. A table of
         `sw.data.hashed(n, reserve=r)` gets `r + factor * (n - r)` rows. If you feed such ids, give `reserve`.
+        Given only a name, it takes every variable `NAME/...` with as many rows for state, even a weight.
 
         The workspace is saved before and after. The old table stands until the new one is in the store, so
         there must be room for both. If another session writes it or saves meanwhile, this raises
@@ -322,7 +323,8 @@ class Session(Backend):
         """
         table = table.weight if isinstance(table, KeyedEmbedding) else table
         running.check_change(self, name_of(table), "grown")
-        variables, record = self.variables(), name_of(table) + hashed_tables.RECORD
+        variables = growth.without_other_weights(self.variables(), table)
+        record = name_of(table) + hashed_tables.RECORD
         info = find(variables, name_of(table))
         hashes = self.read(record) if any(it.name == record for it in variables) else None
         wanted = growth.plan(info, variables, factor, growth.reserve_of(info, hashes, reserve))

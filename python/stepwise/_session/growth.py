@@ -94,6 +94,21 @@ def plan(table: VariableInfo, variables: list[VariableInfo], factor: int, reserv
     )
 
 
+def without_other_weights(variables: list[VariableInfo], table: Variable | str) -> list[VariableInfo]:
+    """Leaves out weights that are only named after the table, and their state. Its graph knows them."""
+    if isinstance(table, str):
+        return variables
+    upkeep = table.graph._upkeeps.get(table.name)
+    state = {it.name for it in upkeep.state()} if upkeep else set()
+    weights = tuple(
+        f"{it.name}/"
+        for it in parts_of(table.name, table.graph.variables).values()
+        if it._role == "Weight" or (it._role is None and it.trainable and not it._changes)
+        if it.name not in state
+    )
+    return [it for it in variables if not f"{it.name}/".startswith(weights)]
+
+
 def followers(
     table: VariableInfo, variables: list[VariableInfo]
 ) -> tuple[list[VariableInfo], list[VariableInfo]]:

@@ -68,6 +68,9 @@ def load_weights(module: M, weights: Mapping[str, Any], *, prefix: str = "") -> 
     with torch.no_grad():
         for tensor, value, keys, places in found:
             if keys is None:
+                # The elements of a buffer that was made by `expand` share their memory.
+                if tensor.layout == torch.strided and 0 in tensor.stride():
+                    tensor.data = tensor.contiguous()
                 tensor.copy_(value)
                 continue
             rows = torch.cat([value, value.new_zeros(2, value.shape[1])]).to(tensor.device, tensor.dtype)

@@ -27,6 +27,7 @@ from stepwise.torch._capture.gradients import fused_optimizers
 from stepwise.torch._capture.patches import uncollected
 from stepwise.torch._capture.script import script_state
 from stepwise.torch._capture.state import in_mode
+from stepwise.torch._formulas import formulas
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._translate.calls import conformed
 from stepwise.torch._translate.rules import Context
@@ -50,6 +51,8 @@ class Tracer:
         self._module, self.weights = module, weights_of(module)
         self._exports: list[tuple[Any, list[Spec], Exported]] = []
         self._checked: dict[tuple[Any, ...], Program] = {}
+        self._orders: set[tuple[int, str]] = set()
+        """The orders of dicts that are known to make no difference to each export."""
         self.unsaved = {
             name: it
             for name, it in self.weights.items()
@@ -99,7 +102,7 @@ class Tracer:
             reason = f"the layers that have the weights {new!s:.300} have changed since it was loaded"
             raise UnsupportedModel([f"{reason}: load it again, in a new graph"])
         if changed or tracked != self._tracked():
-            self._exports, self._checked, self._compared = [], {}, set()
+            self._exports, self._checked, self._compared, self._orders = [], {}, set(), set()
             self._seen = Attributes(self._module), self._tracked()
 
     def _tracked(self) -> list[bool]:
@@ -113,17 +116,34 @@ class Tracer:
         has_keys: bool,
     ) -> Any:
         """The module's results, around the outputs that `add` gives for the right program and flat inputs."""
-        flattener = Flattener()
-        arguments = flattener.flatten(dict(bind(self._module, args, kwargs).arguments), self._example)
+        flattener, given = Flattener(), dict(bind(self._module, args, kwargs).arguments)
+        arguments = flattener.flatten(given, self._example)
         flattener.tensors = [
             _conformed(*it, has_keys) for it in zip(flattener.tensors, flattener.examples, strict=True)
         ]
         self._refuse_synchronized_norms()
         self._compare_new_mode()
         exported = self._find_or_export(arguments, flattener.specs())
+        if flattener.has_other_order:
+            self._refuse_if_order_matters(exported, Flattener(keeps_order=True).flatten(given, self._example))
         self._folded.update(exported.program.folded)
         program = self._checking_short_lengths(exported, arguments, flattener.specs())
         return rebuild(exported.results, add(program, flattener.tensors))
+
+    def _refuse_if_order_matters(self, exported: Exported, arguments: Any) -> None:
+        """The program is for dicts in the example's order, and `arguments` has them in the call's."""
+        if (key := (id(exported), repr(arguments))) in self._orders:
+            return
+        specs = next(specs for _, specs, it in self._exports if it is exported)
+        first, second = (
+            (rebuild(it.results, outputs), buffers)
+            for it in (exported, self._exported(arguments, specs))
+            for outputs, buffers in [formulas(it.program)]
+        )
+        if first != second:
+            reason = "a dict has another order than the example's, and the module depends on that order"
+            raise UnsupportedModel([f"{reason}: give both the order that its server will use"])
+        self._orders.add(key)
 
     def constants(self) -> set[str]:
         """The buffers whose variables the example or some call does not read, having their first values."""

@@ -79,7 +79,9 @@ def bind(module: torch.nn.Module, args: Sequence[Any], kwargs: Mapping[str, Any]
 class Flattener:
     """Collects the tensors in some arguments, each with the example's tensor in the same place, if any."""
 
-    def __init__(self) -> None:
+    def __init__(self, keeps_order: bool = False) -> None:
+        """A dict's tensors come in the example's order. So do its entries, unless it `keeps_order`."""
+        self._keeps_order, self.has_other_order = keeps_order, False
         self.tensors: list[Any] = []
         self.examples: list[torch.Tensor | None] = []
 
@@ -96,12 +98,13 @@ class Flattener:
             return Record(type(example), fields)
         if isinstance(value, Mapping):
             examples = example if isinstance(example, Mapping) else {}
-            # In the example's order, so that the order in which a dict was written causes no second export.
             keys = [
                 *(key for key in examples if key in value),
                 *(key for key in value if key not in examples),
             ]
-            return {key: self.flatten(value[key], examples.get(key)) for key in keys}
+            entries = {key: self.flatten(value[key], examples.get(key)) for key in keys}
+            self.has_other_order |= keys != list(value)
+            return {key: entries[key] for key in value} if self._keeps_order else entries
         if isinstance(value, list | tuple):
             is_alike = isinstance(example, list | tuple) and len(example) == len(value)
             items = [self.flatten(it, example[at] if is_alike else None) for at, it in enumerate(value)]

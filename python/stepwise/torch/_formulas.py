@@ -1,0 +1,30 @@
+"""What a program computes, whatever the names and the order of its nodes."""
+
+from __future__ import annotations
+
+import hashlib
+from typing import Any
+
+from stepwise.torch._program import Program, Ref
+
+
+def formulas(program: Program) -> tuple[list[str], dict[str, str]]:
+    """A digest of each output and of each buffer's new value. Equal digests are of equal operations."""
+    known = {name: f"input {at}" for at, name in enumerate(program.inputs)}
+    known |= {name: f"weight {own}" for name, own in program.weights.items()}
+    known |= {
+        name: _digest(f"{x.dtype}{x.shape}".encode() + x.tobytes()) for name, x in program.constants.items()
+    }
+
+    def spelt(value: Any) -> str:
+        if isinstance(value, Ref):
+            return known[value.name]
+        return f"[{', '.join(map(spelt, value))}]" if isinstance(value, list) else repr(value)
+
+    for node in program.nodes:
+        known[node.name] = _digest(f"{node.op}{spelt(node.args)}".encode())
+    return list(map(spelt, program.outputs)), {name: spelt(it) for name, it in program.mutations.items()}
+
+
+def _digest(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
