@@ -65,6 +65,47 @@ def test_the_folder_remembers_its_store_and_takes_no_other(tmp_path):
     assert [count(data, store=moved), count(data)] == [5, 6]
 
 
+@pytest.mark.parametrize("missing", ["master-*", "launch.json"])
+def test_a_launch_that_begins_a_new_log_begins_no_store_in_a_bare_mount_point(tmp_path, missing):
+    data, store = tmp_path / "data", tmp_path / "mount"
+    assert count(data, masters=3, store=store) == 1
+    for path in list(data.glob(missing)):
+        path.rename(tmp_path / path.name)
+    store.rename(tmp_path / "away")
+    store.mkdir()
+    with pytest.raises(sw.LaunchError, match="Mount it"):
+        launch(data, store=store)
+    (tmp_path / "away").rename(store)
+    assert count(data, store=store) == 2
+
+
+def test_nor_does_a_local_cluster(tmp_path):
+    data, store = tmp_path / "data", tmp_path / "mount"
+    sw.local(data=data, store=store).close()
+    shutil.rmtree(data / "master-0")
+    store.rename(tmp_path / "away")
+    store.mkdir()
+    with pytest.raises(sw.LaunchError, match="Mount it"):
+        sw.local(data=data)
+
+
+def test_a_launch_with_fewer_masters_takes_no_stale_copy_of_its_store(tmp_path):
+    data, old, new = tmp_path / "data", tmp_path / "old", tmp_path / "new"
+    assert count(data, masters=3, store=old) == 1
+    shutil.copytree(old, new)
+    assert count(data, masters=3, store=new) == 2
+    with pytest.raises(sw.LaunchError, match="a copy is at"):
+        launch(data, store=old)
+    assert count(data, store=new) == 3
+
+
+def test_a_launch_leaves_the_folder_of_a_running_local_cluster_alone(tmp_path):
+    with sw.local(masters=3, data=tmp_path):
+        with pytest.raises(sw.LaunchError, match="already running"):
+            launch(tmp_path)
+        assert len(list(tmp_path.glob("master-*"))) == 3
+
+
 def test_the_logs_of_former_masters_do_not_come_back(tmp_path):
     assert [count(tmp_path, masters=3), count(tmp_path, masters=1)] == [1, 2]
     shutil.rmtree(tmp_path / "master-0")

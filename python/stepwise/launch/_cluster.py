@@ -138,13 +138,17 @@ class LaunchedCluster:
 
     def _claim_folder(self) -> None:
         (self.data / "logs").mkdir(0o700, parents=True, exist_ok=True)
-        lock = self._cleanup.enter_context(keep_from_forks((self.data / "launch.lock").open("wb", 0)))
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise LaunchError(f"a cluster is already running in {self.data}") from None
-        except OSError as error:  # Some parallel file systems are mounted without locks.
-            LOG.warning("cannot lock %s, so take care not to launch twice in it: %s", self.data, error)
+        # `stepwise up` takes the first, and the launchers of earlier releases only the second.
+        for name in ("lock", "launch.lock"):
+            lock = self._cleanup.enter_context(keep_from_forks((self.data / name).open("ab", 0)))
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise LaunchError(f"a cluster is already running in {self.data}") from None
+            except OSError as error:  # Some parallel file systems are mounted without locks.
+                LOG.warning("cannot lock %s, so take care not to launch twice in it: %s", self.data, error)
+            else:  # `stepwise down` would signal the process that it names.
+                lock.truncate(0)
         self._ensure_credentials()
 
     def _remove_former_masters(self) -> None:

@@ -70,7 +70,7 @@ class Plan:
 
     def settle_store(self) -> str:
         """Has the data folder remember its store, and gives the location. The folder must be locked."""
-        given = [f"--store={self.store}"] if self.store else []
+        given = [f"--masters={self.masters}", *([f"--store={self.store}"] if self.store else [])]
         return run_command("launch", "--plan", "--settle-store", f"--data={self.data}", *given).rstrip("\n")
 
     def cpus(self, machine: Machine) -> int:

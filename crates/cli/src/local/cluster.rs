@@ -360,6 +360,9 @@ fn settle_record(
         record.masters = (0..options.masters).map(|_| ports.any()).collect::<anyhow::Result<_>>()?;
     }
     let has_log = is_old && (0..record.masters.len()).any(|index| folder.master(index).exists());
+    if !has_log {
+        record.store.check_without_log(folder, options.store.as_deref())?;
+    }
     record.store = record.store.settle(folder, options.store.as_deref(), has_log)?;
     folder.write_record(&record)?;
     Ok(record)

@@ -12,6 +12,8 @@ use super::folder::Folder;
 
 /// How long a store may take to show that it is the one that a data folder remembers.
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
+/// The most masters that a data folder has.
+const MOST_MASTERS: usize = 9;
 /// The file in which a launch keeps its [`KnownStore`].
 pub(super) const LAUNCH_RECORD: &str = "launch.json";
 
@@ -46,6 +48,25 @@ impl KnownStore {
         Ok(settled)
     }
 
+    /// Checks that a start with no log, which would take any store, does not begin a new one where its own is only away.
+    pub fn check_without_log(&self, folder: &Folder, given: Option<&str>) -> anyhow::Result<()> {
+        match &self.store {
+            Some(store) if self.store_identity.is_some() && given.is_none_or(|it| is_same_place(it, store)) => {
+                self.check_at(folder, store)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_at(&self, folder: &Folder, location: &str) -> anyhow::Result<()> {
+        ensure!(
+            identity_of(location).is_some_and(|found| self.store_identity.is_none_or(|own| own == found)),
+            "the checkpoint store of the cluster in {folder} is not at {location}, or cannot be read. Mount it, or name it with --store. \
+             To begin with another store, choose other --data"
+        );
+        Ok(())
+    }
+
     /// The location to give the masters.
     pub fn location(&self, folder: &Folder) -> String {
         self.tried_store.clone().or(self.store.clone()).unwrap_or_else(|| folder.own_store())
@@ -72,22 +93,28 @@ impl KnownStore {
 impl Folder {
     /// Records the store of a launch, which holds the folder's lock, and gives its location.
     ///
-    /// A launch with fewer masters may begin a new log, which would take any store. So this, too, refuses all but the folder's own.
-    pub fn settle_launch_store(&self, given: Option<&str>) -> anyhow::Result<String> {
-        let (known, has_log) = (self.read::<KnownStore>(LAUNCH_RECORD)?, self.master(0).exists());
+    /// Masters that begin a new log take any store. So this refuses all but the folder's own, whatever has become of their folders.
+    pub fn settle_launch_store(&self, given: Option<&str>, masters: usize) -> anyhow::Result<String> {
+        let logs = Vec::from_iter((0..MOST_MASTERS).filter(|&index| self.master(index).exists()));
+        let known = self.read::<KnownStore>(LAUNCH_RECORD)?;
         // Earlier releases recorded nothing, so all that is known of their store is that it exists.
-        let is_unrecorded = has_log && known.is_none();
+        let is_unrecorded = !logs.is_empty() && known.is_none();
         let known = known.unwrap_or_default();
-        let is_bound = has_log && known.store_identity.is_some();
+        let (before, is_bound) = (known.last_found(self), known.store_identity.is_some());
         let mut known = known.settle(self, given, is_bound)?;
         let location = known.location(self);
-        let is_own = |found| known.store_identity.is_none_or(|own| own == found);
+        if is_bound || is_unrecorded {
+            known.check_at(self, &location)?;
+        }
         ensure!(
-            !(is_bound || is_unrecorded && given.is_none()) || identity_of(&location).is_some_and(is_own),
-            "the checkpoint store of the cluster in {self} is not at {location}, or cannot be read. Mount it, or name it with --store. \
-             To begin with another store, choose other --data"
+            !is_bound
+                || logs.into_iter().eq(0..masters)
+                || is_same_place(&before, &location)
+                || identity_of(&before) != known.store_identity,
+            "the checkpoint store of the cluster in {self} is at {before}, and a copy is at {location}. Only the masters of the last \
+             launch can tell whether that is current, so launch with just those, or move the other away first"
         );
-        if has_log {
+        if is_unrecorded || self.master(0).exists() {
             known.learn_identity(self);
         }
         self.write(LAUNCH_RECORD, &known)?;
@@ -101,6 +128,11 @@ pub fn absolute_location(store: &str) -> std::io::Result<String> {
         return Ok(store.into());
     }
     Ok(std::path::absolute(store)?.display().to_string())
+}
+
+fn is_same_place(one: &str, other: &str) -> bool {
+    let place = |store: &str| std::fs::canonicalize(store).unwrap_or_else(|_| store.trim_end_matches('/').into());
+    place(one) == place(other)
 }
 
 /// Whether there is a store at the location `to`, and the one at `from` is not known to be another. If that is away,
