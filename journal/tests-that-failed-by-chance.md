@@ -59,4 +59,6 @@ All the tests together take 3,400 s, so ten processes cannot do better than 340 
 ## A full link that timed out
 
 `test_a_link_that_other_traffic_fills_is_not_taken_for_cut` failed once at `0c7d7a77`, at a load of about 80 on 32 cores. The link timed out about 2 s after its queue had emptied, and an epoch ended.
-We guess that TCP had backed off past the timeout. The code of links had not changed since `20dac9c3`. Neither it nor the test has been changed for this.
+[TCP had backed off past the timeout](bugs/link_that_was_full_is_taken_for_cut_once_it_is_free.md).
+
+`a_thread_that_is_late_was_halted_unless_it_was_runnable` took a spinning thread never to be halted, and its two clocks to be read at one moment. A busy host need keep neither. Which of them failed is not known. It now gives the verdict its figures, and a second test holds the system's counts to bounds that load cannot break.

@@ -5,10 +5,7 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 ## Late calls
 
 - A client had not finished 120 s after all faults had healed, and its scrub had failed for making no headway. It has no diagnosis (`names` 1760025466 at `c06b35c6` and `dd8ab6c7`; [the seeds of 0.3](seeds-of-release-0-3.md)).
-- A step committed after 36.6 s, behind a restore, two freezes and its session's slowly failing step. The change that uncovered it was removed, and the cause remains (`relapses` 773002982, with `58c5c6cd` applied to `683f970e`; [more](bugs/step_behind_its_sessions_failing_step_ends_late.md)).
-- A read's pin succeeded after 38.5 s, behind steps that another session's had overtaken, while its task was frozen for 15.5 s (the same seed at `bf0fc842`; [more](bugs/read_behind_failing_steps_ends_late.md)).
-- The judge of time was loosened to pass that pin (`49cc4c70`). Whether the bound of 30 s allows that is still to be decided ([more](tests-that-changed-late-in-0.3.md)).
-- Later steps take up to half of a slow task's turns, so the earliest took 35.8 s beside short freezes. `98acd716` only narrowed that (`relapses` 310013210 and 620163049; [more](judging-the-time-bound.md)).
+- Later steps of other plans take up to half of a slow task's turns, so the earliest may end after 30 s beside short freezes. [That breaks no promise](what-the-bound-covers.md), but the judge of time fails it (`relapses` 310013210 and 620163049; [more](judging-the-time-bound.md)).
 - Steps ended after 33 to 111 s in seeds that were never traced. Some resembled a bug that has since been fixed (`relapses` 410054149, 410395049, 410436399 and 410488174 at `362d33d1`; [more](last-sweep-of-seeds.md)).
 - On an overloaded machine, 24 calls ended after 30.0 to 35.5 s. Without the client's own pauses, one still took 30.2 s (turnover, seed 83; [the eighth check](promise-check-8.md)).
 - A warm start of 1.3 MB raised `OutcomeUnknown` after 33.8 s, on a store that was flaky for 6.8 s and then away. The documents count from the store's silence ([the seventh check](promise-check-7.md)).
@@ -20,9 +17,6 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 
 ## Limits of the bound that `docs/promises.md` states
 
-- A long step outlasts only one restart by a fault in five minutes, where it once lasted until the tenth. A test pins that.
-- A long step that faults undo over 30 s apart gets its error only at the second, or at the tenth if they are over five minutes apart. A test pins that too ([more](bugs/step_that_faults_keep_restarting_fails_late.md)).
-- A shard that is within reach for over a third of the time counts as reachable, as does a process that waits for a core or freezes for under 20 ms at a time. A call can wait for those without an error.
 - A client whose link delays every byte by 20 s is told that there is no leader, even while its answer is arriving ([more](bugs/buffered_answer_puts_off_the_error.md)).
 
 ## Gaps in access and limits that the documents state

@@ -14,22 +14,8 @@ The test passes on the clients, the operator's tools and the fixes since `dd8ab6
 | Masters | A leader whose standard error blocks is replaced after 12 s. | Vacant slots from `masters add` may keep the log's version from rising. To reserve a name that another user has does nothing |
 | Drains | The judge's `notices` scenario has never passed whole: its last run stalled before its first notice with two copies. After one notice, copies were still missing 100 s later | A fork forgets a raise of copies if its source has since dropped the variable |
 
-## Drains beside idle workspaces
-
-The test pass on the leader's fixes timed SIGTERM beside idle workspaces of 400 shards, once for each size and build. The cause was not isolated. [Naps and longer rests between reviews](the-leaders-time.md) are the first suspects.
-
-| Workspaces | Machines drained | `e36b00ad` | `dd8ab6c7` |
-|---|---|---|---|
-| 30 | 2 | 18.3 s | 4.6 s |
-| 45, on two cores | 1 | 11 to 14 s | 5 s |
-| 45, on two cores | 2 | 33.8 s | 27.3 s |
-
-In the last row both outlasted the notice of 25 s.
-
 ## Tests that failed on an overloaded machine
 
 Each failed once, with a load of 80 to 190 on 32 cores, and is unchanged.
 
-- `test_a_link_that_other_traffic_fills_is_not_taken_for_cut`, as it has before.
-- `a_thread_that_is_late_was_halted_unless_it_was_runnable`.
 - Two unnamed cases of `test_late_requests.py` with `STEPWISE_EVERY_REQUEST=1`, in a run that was stopped. The test has since been made to allow for an export's varying count of requests, which is only a guess at the cause.

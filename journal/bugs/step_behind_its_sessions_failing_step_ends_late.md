@@ -4,4 +4,10 @@
 
 It waited 3 s for a restore, and 7.8 and 7.0 s for two freezes of a task. Between the freezes the step ahead of it in its session took 13 s to fail, on slow tasks that also ran some thirty later steps.
 
-**What is not known.** It looks like the case in which [the judge asks for more than is promised](../judging-the-time-bound.md), since work for later steps stops no clock. Of those 13 s, 10.6 were two stretches of work on one slow task. No fix was tried, so the cause is still there.
+**Cause.** Later steps took up to half of a slow task's turns from the earliest, though most of them could not commit before it. Of those 13 s, 10.6 were two stretches of work on one such task.
+
+**Fix.** A step gives 15 turns in 16 to the earlier steps of its own plan. Steps of other plans still keep half, since they may be another session's and free to commit. That old seed was not replayed with the fix, since any change of timing changes its course.
+
+**Test.** `thirty_later_steps_of_its_plan_hardly_slow_the_earliest_and_none_starves` in the worker's `executor/loops.rs`. [No bound was broken](../what-the-bound-covers.md).
+
+**Cost.** A read-only step runs at a sixteenth of its share behind another session's long run of the very same step.

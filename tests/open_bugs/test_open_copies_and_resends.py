@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
+from known_issues import expect_fixed
 
 import stepwise as sw
 from harness import inject
@@ -109,32 +109,6 @@ def test_a_job_whose_weights_all_have_two_copies_outlasts_its_datasets_machine(c
     step.run()
     loss = loss_with_home_of("data/position", cluster, step)
     expect_fixed(loss is None, str(loss))
-
-
-@known_issue("saved_variable_that_no_step_has_changed_rolls_everything_back")
-def test_a_shard_that_the_last_checkpoint_holds_is_loaded_with_no_rollback(cluster):
-    session, g = cluster.session("w"), sw.Graph()
-    frozen, head = g.variable("frozen", (8,), "int64"), g.variable("head", (), "int64", copies=2)
-    step = session.compile(updates=head.add(frozen.sum()))
-    session.write(frozen, np.arange(8))
-    session.save()
-    step.run()
-    loss = loss_with_home_of("frozen", cluster, step)
-    expect_fixed(loss is None, str(loss))
-
-
-@known_issue("restored_variable_trains_on_one_copy")
-def test_a_variable_that_a_restore_brings_back_has_both_copies_at_its_first_step(cluster):
-    session = cluster.session("w")
-    table = sw.Graph(copies=2).variable("table", (500_000, 32), "float32", sw.init.normal())
-    step = session.compile(updates=table.scatter_add([0], 1))
-    checkpoint = session.save()
-    # On a busy machine the copy may be streamed before the step has run.
-    for _ in range(8):
-        session.drop(table)
-        session.restore(checkpoint)
-        step.run()
-        expect_fixed(all(session.variables()[0].standbys), "a step committed on one copy")
 
 
 def count_up(step, times):

@@ -72,7 +72,10 @@ impl Launch {
     pub fn run(self) -> anyhow::Result<()> {
         let data = absolute(&self.data)?;
         if self.settle_store {
-            println!("{}", Folder::new(&data)?.settle_launch_store(self.store.as_deref(), self.masters.into())?);
+            println!(
+                "{}",
+                Folder::new(&data)?.settle_launch_store(self.store.as_deref(), self.masters.into())?
+            );
             return Ok(());
         }
         let config = crate::config::named_in(&Vec::from_iter(std::env::args_os()));

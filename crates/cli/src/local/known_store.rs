@@ -51,7 +51,9 @@ impl KnownStore {
     /// Checks that a start with no log, which would take any store, does not begin a new one where its own is only away.
     pub fn check_without_log(&self, folder: &Folder, given: Option<&str>) -> anyhow::Result<()> {
         match &self.store {
-            Some(store) if self.store_identity.is_some() && given.is_none_or(|it| is_same_place(it, store)) => {
+            Some(store)
+                if self.store_identity.is_some() && given.is_none_or(|it| is_same_place(it, store)) =>
+            {
                 self.check_at(folder, store)
             }
             _ => Ok(()),
@@ -131,7 +133,8 @@ pub fn absolute_location(store: &str) -> std::io::Result<String> {
 }
 
 fn is_same_place(one: &str, other: &str) -> bool {
-    let place = |store: &str| std::fs::canonicalize(store).unwrap_or_else(|_| store.trim_end_matches('/').into());
+    let place =
+        |store: &str| std::fs::canonicalize(store).unwrap_or_else(|_| store.trim_end_matches('/').into());
     place(one) == place(other)
 }
 

@@ -30,6 +30,8 @@ pub struct Work {
     pub usual_step: Option<Duration>,
     /// When one became overdue, if one has.
     pub overdue_since: Option<Duration>,
+    /// Whether its first step has just begun, so that its link has had no chance to drain.
+    pub is_untimed: bool,
 }
 
 impl Context {
@@ -79,7 +81,8 @@ impl Context {
     ) {
         let mut works = BTreeMap::new();
         for (machine, work) in at_work {
-            let Work { step, usual_step, overdue_since } = works.entry(machine).or_insert(work);
+            let Work { step, usual_step, overdue_since, is_untimed } = works.entry(machine).or_insert(work);
+            *is_untimed &= work.is_untimed;
             *usual_step = work.usual_step.into_iter().chain(*usual_step).min();
             (*step, *overdue_since) = (work.step.min(*step), work.overdue_since.max(*overdue_since));
         }
@@ -331,7 +334,8 @@ impl Context {
         let late = outliers(Symptom::LateAnswers, ping_lags, longest_trip / 2);
         findings.extend(late.into_iter().filter(|&Finding { machine, lag, .. }| {
             let step = works.get(&machine).and_then(|work| work.usual_step);
-            !step.is_some_and(|step| health.pings.is_behind_own_traffic(machine, lag, step, now))
+            !works.get(&machine).is_some_and(|work| work.is_untimed)
+                && !step.is_some_and(|step| health.pings.is_behind_own_traffic(machine, lag, step, now))
         }));
         health
             .probation

@@ -89,6 +89,8 @@ pub struct InstalledPlan<'a> {
     pub step_seconds: Option<f64>,
     /// What stands in for that until it has been measured.
     pub expected_seconds: f64,
+    /// Until its usual pace is known, the time that its first steps have taken each, or zero.
+    pub early_seconds: Option<f64>,
     pub last_commit: Duration,
 }
 
@@ -132,6 +134,7 @@ impl Plans {
                 is_ready: entry.is_ready(),
                 step_seconds: entry.tuning.pace.seconds,
                 expected_seconds: entry.tuning.expected_seconds(),
+                early_seconds: entry.tuning.early_seconds(),
                 last_commit: entry.tuning.pace.last_commit,
             })
         })

@@ -147,6 +147,10 @@ impl Tuning {
         self.usual_seconds.unwrap_or(self.forecast_seconds)
     }
 
+    pub fn early_seconds(&self) -> Option<f64> {
+        self.usual_seconds.is_none().then(|| self.pace.window.seconds().unwrap_or(0.0))
+    }
+
     /// The stragglers that it pays this step to do without.
     pub fn stragglers_to_leave(&self, cx: &Context) -> Vec<Finding> {
         cx.stragglers_to_leave(self.expected_seconds())

@@ -303,9 +303,10 @@ impl Snapshots {
         old: Version,
         new: Version,
     ) {
-        self.reads
-            .snapshots
-            .retain(|_, snapshot| Arc::make_mut(&mut snapshot.cut).follow(variable, old, new));
+        self.reads.snapshots.retain(|_, Snapshot { cut, pinned, .. }| {
+            let is_of_others = matches!(pinned, Pinned::Rows(rows) if rows.iter().all(|it| it.0 != variable));
+            is_of_others || Arc::make_mut(cut).follow(variable, old, new)
+        });
         self.reads.under_way.retain_mut(|read| {
             if read.variable != variable {
                 return true;

@@ -28,6 +28,8 @@ use crate::wait::Stall;
 const OVERDUE_FACTOR: f64 = 2.0;
 /// The time that is added to a plan's usual wait before its steps count as overdue, which protects very short steps.
 const LEAST_OVERDUE: Duration = Duration::from_millis(100);
+/// For this long, late answers during the very first step of a job may be due only to its own traffic.
+const FIRST_STEP_AWAITED: Duration = Duration::from_secs(5);
 /// Going on without a machine starts the running steps again. That is worth it once the machine has been silent for this share
 /// of the time that they have had.
 const SHARE_OF_WORK: u32 = 3;
@@ -57,16 +59,24 @@ impl Steps {
                 && plans.installed().all(|it| it.route.plan != attempt.route.plan)
         };
         let retired = self.order.attempts().filter(is_retired).flat_map(move |attempt| {
-            let work = Work { step: now - attempt.launched, usual_step: None, overdue_since: None };
+            let work = Work {
+                step: now - attempt.launched,
+                usual_step: None,
+                overdue_since: None,
+                is_untimed: false,
+            };
             attempt.route.machines().map(move |machine| (machine, work))
         });
         let installed = waiting.flat_map(move |(plan, since)| {
             let usual = Duration::from_secs_f64(OVERDUE_FACTOR * plan.step_seconds.unwrap_or(0.0));
             let overdue_since = Some(since + usual + LEAST_OVERDUE).filter(|&overdue| overdue <= now);
+            // A forecast may be far too short, so until the pace is known the first steps count too.
+            let seen = plan.early_seconds.unwrap_or(0.0);
+            let is_untimed = plan.early_seconds == Some(0.0) && now - since < FIRST_STEP_AWAITED;
             let [step, usual_step] =
-                [plan.step_seconds.unwrap_or(plan.expected_seconds), plan.expected_seconds]
+                [plan.step_seconds.unwrap_or(plan.expected_seconds), plan.expected_seconds.max(seen)]
                     .map(|seconds| Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX));
-            let work = Work { step, usual_step: Some(usual_step), overdue_since };
+            let work = Work { step, usual_step: Some(usual_step), overdue_since, is_untimed };
             plan.route.machines().map(move |machine| (machine, work))
         });
         installed.chain(retired)

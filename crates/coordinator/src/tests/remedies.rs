@@ -130,12 +130,11 @@ fn a_machine_whose_link_is_full_for_part_of_each_step_is_slow_only_if_that_holds
 }
 
 #[test]
-#[should_panic(expected = "known issue: full_link_is_slow_before_the_pace_is_known")]
 fn a_link_that_is_full_from_a_jobs_first_step_does_not_make_its_machine_slow() {
     let mut job = Job::new(2, 2);
     (0..4).for_each(|_| job.step_with_late_part(2450, 2100, &[PARAMETER], 350));
     let avoided = avoided(&mut job.world, &mut job.client);
-    assert!(avoided.is_empty(), "known issue: full_link_is_slow_before_the_pace_is_known");
+    assert!(avoided.is_empty(), "{avoided:?}");
 }
 
 #[test]
