@@ -8,6 +8,6 @@
 
 **Fix.** The log keeps a workspace's last 1,024 cancelled keys, each until a program asks for it anew. The cancelled call gets `Cancelled` again, and another session's call that is sent again gets `Unavailable`.
 
-**Test.** `test_a_step_whose_cancel_went_unanswered_is_not_called_unavailable` in `tests/open_bugs/test_open_lost_answers.py`.
+**Test.** `test_a_step_whose_cancel_went_unanswered_is_not_called_unavailable` in `tests/cluster/test_lost_answers.py`.
 
 **Cost.** A record for each cancel, from log version 12.

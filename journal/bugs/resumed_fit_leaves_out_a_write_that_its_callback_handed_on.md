@@ -1,14 +1,15 @@
 # A resumed loop leaves out a write that its callback handed on
 
-**Still open.** (wrong answer) If `on_result` has another thread or process write a variable, and the program is killed first, the resumed loop does not call it again and the write is left out in silence. Make such a change in the loop's step, or between two loops under a key.
+**Found** at `dd8ab6c7`, by the independent test pass on known bugs and review.
 
-**Found** at `dd8ab6c7`, by the independent test pass on known bugs and review. The program ended with 10 for 1,010.
+**How it showed.** `on_result` had another thread write a variable at batch 4, and the program was killed just before. Run again, it ended with 10 for 1,010.
 
-**Cause.** Nothing records which callbacks have returned, and a loop resumes after the last batch that committed.
+**Cause.** Nothing recorded which callbacks had returned, and a loop resumed after the last batch that had committed.
 
-**Ways out, reasoned but not tried, for lack of time.**
+**Fix.** A named run's loop tells the leader as each callback returns. A loop that resumes first reports the batches beyond that, with the results that the log has kept. If one is gone it raises `ResultExpired`, once.
+The same holds within a program, for the batches that were in flight behind a callback that raised. [The options](../every-batch-reaches-its-callback.md) are in the journal.
 
-- Refuse such a write from any thread while a callback runs. That refuses independent threads at random, and misses a process, or a callback that does not wait.
-- On resuming a killed loop, call `on_result` again for its last `in_flight` batches. A write under a key is then made once, but one with no key may be made twice, and results may have expired. This is the likeliest.
+**Test.** `tests/client/test_fit_resumed_callbacks.py`, and the coordinator's `how_far_a_callback_has_come_outlasts_the_loops_program_and_the_log`.
 
-**Test.** `tests/client/test_fit_ends.py`.
+**Cost.** A request and a record for each batch of such a loop, which nothing waits for. A manifest that holds the count has format 8. The last callbacks before a kill can be called twice, so a write that they hand on needs a key.
+A killed loop whose results are over 64 KiB, or went with the log, takes two calls to resume.

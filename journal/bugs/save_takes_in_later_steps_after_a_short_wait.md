@@ -1,11 +1,11 @@
 # A save takes in later steps after a short wait
 
-**Still open.** (other) A save with no name that has waited 2 s behind other saves may hold later steps, with no fault. `checkpoint.step` says which, and a save with `keep=` never does.
-
 **Found** at `dd8ab6c7`, by the review of the project's own records.
 
 **Cause.** `b48dbb0f` lowered that wait from 10 s, because [small saves crawled on a slow store](small_saves_crawl_on_a_slow_store.md).
 
-**A way out, not tried for lack of time.** Share a checkpoint only if the queue would otherwise take 10 s, going by the last save's duration.
+**Fix.** Saves share a checkpoint only if the queue would otherwise take 10 s, going by the last save's duration. That is the long wait which `save` has always allowed for.
 
-**Test.** `crates/coordinator/src/tests/save_places.rs`.
+**Test.** The coordinator's `a_waiting_save_keeps_its_step_unless_the_queue_would_take_ten_seconds`.
+
+**Cost.** A queue of quick saves writes each of them.

@@ -8,4 +8,4 @@
 
 **Likely cause.** Only the masters' log keeps fetches (`crates/ledger/src/fetches.rs`). A workspace that is recovered from the store knows that the step committed, and not what it fetched.
 
-**Test.** `test_the_small_fetches_of_a_saved_step_outlast_the_masters_log` in `tests/open_bugs/test_open_lost_answers.py`.
+**Test.** `test_the_small_fetches_of_a_saved_step_outlast_the_masters_log` in `tests/cluster/test_lost_answers.py`.

@@ -82,8 +82,8 @@ class KeyConflict(Error):
 class ResultExpired(Error):
     """The step was applied, as number `step`, but its fetches are no longer kept.
 
-    A step's fetches are kept if they fit in 64 KiB, and a workspace keeps its newest 16 MiB of them. They are
-    not saved with checkpoints, so none survives the loss of the masters' log.
+    A step's fetches are kept if they fit in 64 KiB, and a workspace keeps its newest 16 MiB of them, with
+    each session's last before others'. They are not saved, so none survives the loss of the masters' log.
     """
 
     def __init__(self, message: str, step: int | None = None) -> None:

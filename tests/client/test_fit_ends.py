@@ -2,13 +2,10 @@
 
 import os
 import signal
-import subprocess
-import sys
 import threading
 
 import pytest
 from fit_programs import Crash, crash
-from known_issues import expect_fixed, known_issue
 from signals import send
 from test_fit_callbacks import adding
 
@@ -77,24 +74,3 @@ def test_ctrl_c_just_after_a_batch_was_sent_lets_it_overtake_none(monkeypatch):
         os.kill(leader, signal.SIGCONT)
         sw.fit(train, 20)
         assert [int(it.key.rpartition("/")[2]) for it in session.history()] == list(range(20))
-
-
-HANDS_ON = """
-import os, sys, stepwise as sw
-from concurrent.futures import ThreadPoolExecutor
-total = sw.Graph().variable("total", (), "int64")
-bonus = sw.connect(sys.argv[1], "handed", "side").compile(updates=total.add(1000))
-def on_result(index, _):
-    if index == 4:
-        sys.argv[2] == "dies" and os.kill(os.getpid(), 9)
-        ThreadPoolExecutor().submit(bonus.run, key="bonus").result()
-sw.fit(sw.connect(sys.argv[1], "handed", "night").compile(updates=total.add(1)), 10, 1, on_result=on_result)
-"""
-
-
-@known_issue("resumed_fit_leaves_out_a_write_that_its_callback_handed_on")
-def test_a_write_that_a_callback_hands_to_a_thread_outlasts_a_crash(cluster):
-    runs = [subprocess.run([sys.executable, "-c", HANDS_ON, cluster.address, it]) for it in ("dies", "lives")]
-    assert [it.returncode for it in runs] == [-9, 0]
-    with cluster.session("handed") as session:
-        expect_fixed(session.read("total") == 1010, "the write was left out")

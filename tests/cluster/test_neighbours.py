@@ -1,5 +1,7 @@
 """A call neither waits nor fails for something that it does not need."""
 
+import subprocess
+import sys
 from concurrent.futures import wait
 
 import numpy as np
@@ -9,6 +11,13 @@ from waiting import eventually
 
 import stepwise as sw
 from harness import inject
+
+ABANDONED_LOOP = """
+import os, sys, stepwise as sw
+
+step = sw.connect(sys.argv[1], "w").compile(updates=sw.Graph().variable("total", ()).add(1))
+sw.fit(step, 10, in_flight=1, on_result=lambda index, _: os._exit(0) if index == 3 else None)
+"""
 
 
 @pytest.fixture
@@ -76,3 +85,16 @@ def test_many_rows_with_no_elements_can_be_read(cluster):
     read = in_background(session.read, "table", np.arange(9000)[::-1])
     assert not read.exception(), repr(read.exception())
     assert read.result().shape == (9000, 0)
+
+
+def test_a_loop_that_saves_nothing_ends_without_the_store_after_an_abandoned_one(cluster, store):
+    def on_result(index, _):
+        if index == 5:
+            inject.unmount_store(store)
+
+    subprocess.run([sys.executable, "-c", ABANDONED_LOOP, cluster.address], check=True)
+    session = cluster.session("w", "night")
+    session.save()
+    how = {"save_every": None, "final_save": False, "patience": 5, "on_result": on_result}
+    error = error_of(sw.fit, adder(session), 100, **how)
+    assert not error, f"with a total of {session.read('total')}: {error!r}"

@@ -24,6 +24,7 @@ use super::history::Request;
 use super::keeps::KeepEdit;
 use super::lineage::Lineage;
 use super::lives::LifeEdit;
+use super::loops::LoopEdit;
 use super::machines::{MachineEntry, Presence};
 use super::manifest::{Archive, Serial, Token};
 use super::metadata::Metadata;
@@ -234,6 +235,10 @@ pub enum Edit {
     ReplaceVariable(VariableId),
     /// A change to what any session is held to when it connects again.
     Sessions(SessionsEdit),
+    /// A change to what is known of the loop with this prefix, if it has not ended. Since version 12.
+    OfLoop(String, LoopEdit),
+    /// Replaces the list of the variables that steps have made, and that no client has been told of. Since version 12.
+    Provisional(BTreeSet<VariableId>),
 }
 
 impl Edit {
@@ -262,6 +267,10 @@ impl Edit {
             Self::BeginLoop(..) => false,
             // A loop says again that it is running after any loss, and the store learns of it within about a second.
             Self::Loop(..) => false,
+            // To forget these has a callback called again, or a write wait for the store.
+            Self::OfLoop(..) => false,
+            // No list outlasts the masters' start from their disks.
+            Self::Provisional(_) => false,
             // These matter only to calls that are unanswered, and so are sent again.
             Self::Epoch
             | Self::ReservedNumber(_)
@@ -304,6 +313,9 @@ pub struct Commit {
     pub subsets: Arc<BTreeMap<VariableId, ShardSubset>>,
     /// Its fetches if they are small, and otherwise none.
     pub kept: Vec<Tensor>,
+    /// Whether those are kept as its session's. Since version 12.
+    #[serde(default)]
+    pub owned: bool,
 }
 
 /// What a session's next connection must know, at whichever leader.
@@ -348,7 +360,7 @@ pub type HashedKey = ([u8; 16], u64);
 pub enum SessionsEdit {
     /// The masters have resumed, and go on from here with no rollback.
     Resumed(Horizon),
-    /// This call has been cancelled, and its key with it.
+    /// This call has cancelled a key, and so every earlier call of its session under that.
     Cancelled(HashedKey, SessionId, CallId),
     /// A program has asked for a cancelled key anew.
     Renewed(HashedKey),

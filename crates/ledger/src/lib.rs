@@ -348,6 +348,7 @@ impl Ledger {
                 self.absences.clear();
                 self.claimed = None;
                 for state in self.workspaces.values_mut() {
+                    state.provisional.clear();
                     state.is_doubted = true;
                     state.published = None;
                     state.saving.forget_progress();

@@ -1,6 +1,6 @@
 //! The training loops that have not ended.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::StepNumber;
@@ -20,6 +20,13 @@ pub struct Loops {
     pub forgotten: BTreeSet<String>,
 }
 
+impl Loops {
+    /// How many batches have been reported, for each prefix that has such a count.
+    pub fn reported(&self) -> BTreeMap<String, u64> {
+        self.unended.iter().filter_map(|it| Some((it.prefix.clone(), it.reported?))).collect()
+    }
+}
+
 /// A loop that is running, or that may be resumed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Loop {
@@ -33,12 +40,27 @@ pub struct Loop {
     /// How many saves have followed its last batch.
     #[serde(default)]
     pub(crate) idle_saves: u32,
+    /// How many of its batches have been reported to its program's callback, if that has one.
+    #[serde(default)]
+    pub reported: Option<u64>,
+    /// Whether its program seems to have gone for good. The store does not have this.
+    #[serde(default)]
+    pub is_abandoned: bool,
+}
+
+/// A change to a [`Loop`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LoopEdit {
+    /// Sets how many of its batches have been reported.
+    Reported(Option<u64>),
+    /// No write is to wait for the store on its account. So it is forgotten, should it go on after all.
+    Abandoned,
 }
 
 impl Loop {
     /// A loop of which only the store knows, so that anyone may be running it.
-    pub fn recovered(prefix: String) -> Self {
-        Self { prefix, session: None, is_shared: true, idle_saves: 0 }
+    pub fn recovered(prefix: String, reported: Option<u64>) -> Self {
+        Self { prefix, session: None, is_shared: true, idle_saves: 0, reported, is_abandoned: false }
     }
 
     /// Whether its only session has stopped it. Its program may never resume it, as after stopping early.

@@ -19,7 +19,7 @@ from tqdm.auto import tqdm
 
 from stepwise._evaluate import replay
 from stepwise._evaluate.measures import Fetched, Measure, Value
-from stepwise._fit.batches import length_of
+from stepwise._fit.batches import is_indexed, length_of
 from stepwise._fit.curves import Curves
 from stepwise._graph.origin import graph_error
 from stepwise._session import evaluations
@@ -158,7 +158,7 @@ class _Scoring:
         """None if the weights may have changed meanwhile. A rollback can do that without taking a number."""
         session = self._step.session
         rollbacks, ids = len(self._patiently(session.losses)), self._identify()
-        if not isinstance(self._batches, Dataset | Sequence | Iterator):
+        if not isinstance(self._batches, Dataset | Sequence | Iterator) and not self._is_only_indexed():
             self._again = replay.Replay(self._batches)
         try:
             fetched = self._run(self._patiently(lambda: self._compile(session)))
@@ -254,7 +254,14 @@ class _Scoring:
         step = self._step
         return _Reader(session, self._fetch, step._updates, self._fed, step._placer)
 
+    def _is_only_indexed(self) -> bool:
+        """Python would iterate such a one until it raised `IndexError`, whatever its length."""
+        return not hasattr(self._batches, "__iter__") and is_indexed(self._batches)
+
     def _feeds(self) -> Iterable[Feeds]:
+        if self._is_only_indexed():
+            indexed: Any = self._batches
+            return (indexed[index] for index in range(len(indexed)))
         if not isinstance(self._batches, Dataset):
             return self._again or self._batches
         return ({self._fed[-1]: index} for index in range(self._batches.steps_per_epoch))

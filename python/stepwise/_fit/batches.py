@@ -84,6 +84,15 @@ def length_of(batches: Any) -> int | None:
         return None
 
 
+def is_indexed(batches: Any) -> bool:
+    """Whether it is a sequence. Every dataset of PyTorch's inherits a `__getitem__`, which only raises."""
+    method = getattr(batches, "__getitem__", None)
+    is_stub = getattr(method, "__module__", None) == "torch.utils.data.dataset" and hasattr(
+        batches, "__iter__"
+    )
+    return method is not None and not is_stub and length_of(batches) is not None
+
+
 class Buffered(Batches):
     """An iterator's batches, kept as copies since it may refill the same arrays."""
 
@@ -143,7 +152,7 @@ def by_index(step: CompiledStep, batches: Any) -> Batches:
         return Batches(step, lambda _: {}, len(batches))
     if isinstance(batches, Mapping):
         raise TypeError("batches must hold one dict of feeds for each step, not be one itself")
-    if length_of(batches) is not None and hasattr(batches, "__getitem__"):
+    if is_indexed(batches):
         return Batches(step, lambda index: batches[index] or {}, len(batches))
     if callable(batches):
         return Batches(step, batches, None)

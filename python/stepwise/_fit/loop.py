@@ -15,6 +15,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 from stepwise._fit.batches import FULL_BYTES, HURRY_BYTES, Batches, Epochs
+from stepwise._fit.callback import Callback
 from stepwise._fit.display import Display
 from stepwise._fit.drains import Drains
 from stepwise._fit.final_save import FinalSave
@@ -74,11 +75,13 @@ class Loop:
     """Whether a batch may be under way that is not in the window yet."""
     submitter: Submitter = field(init=False)
     recovery: Recovery = field(init=False)
+    callback: Callback = field(init=False)
 
     def __post_init__(self) -> None:
         self.submitter = Submitter(
             self.step, self.batches, self.display, self.skips, self.prefix, self.report
         )
+        self.callback = Callback(self.submitter, self.on_result)
         self.recovery = Recovery(
             self.step,
             self.batches,
@@ -95,15 +98,19 @@ class Loop:
 
     def run(self) -> FitReport:
         session, progress = self.step.session, self.progress
+        self.submitter.unreported = session._notes.unreported.pop(self.prefix, {})
         try:
             self._run_to_end()
         except BaseException:
+            if self.on_result is not None:
+                session._notes.unreported[self.prefix] = self.submitter.unreported
             session._notes.interrupted[self.prefix] = max(
                 progress.owed, progress.may_owe, progress.reached or 0
             )
             session._interrupt_loop(self.prefix)
             raise
         session._notes.interrupted.pop(self.prefix, None)
+        session._notes.reported.pop(self.prefix, None)
         self.report.skipped_batches = self.skips.before(progress.done)
         self.report.steps = progress.done - self.report.skipped
         self.report.saves, self.report.checkpoint = self.saver.count, self.saver.last
@@ -142,6 +149,7 @@ class Loop:
         try:
             self.recovery.recover()
             if self.recovery.fatal is None and self.progress.done >= self.batches.first:
+                self.callback.catch_up(self.recovery.others.known, self.progress.done)
                 self._train()
                 # A call that finds the loop beyond its own end leaves that to the call which took it there.
                 if self.progress.done <= self.progress.end:
@@ -170,6 +178,8 @@ class Loop:
             # The newest first, so that the batches which commit leave no gap. Without that one, none.
             for future in () if self.is_submitting else reversed(self.window):
                 abandon(future)
+            self.window = deque(future for future in self.window if future.done())
+            self._drain()
             raise
         except Exception:
             self._drain()
@@ -248,19 +258,9 @@ class Loop:
             self._skip_or_raise(error, index)
             return
         self.window.popleft()
-        if index in self.skips:
-            result = None
-        elif result is None and self.on_result is not None:
-            raise ResultExpired(
-                f"batch {index} has committed, but a fault has lost its result, so on_result cannot be "
-                "called. Call fit again, which goes on after the batches that have committed. Fetches "
-                "are kept through a fault only up to 64 KiB a step, and only while the masters' log survives"
-            )
-        if result is not None:
-            self.report.last = self.submitter.unreported[index] = result
-            if self.on_result is not None:
-                self.submitter.check_heard()
-                self.on_result(index, result)
+        result = None if index in self.skips else result
+        self.report.last = self.report.last if result is None else result
+        self.callback.report(index, result)
         self.submitter.unreported.pop(index, None)
         self.display.advance(index, result)
         self.progress.advance()

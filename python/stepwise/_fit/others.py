@@ -29,7 +29,7 @@ class Others:
         self._labels = {label for name in loop.variables for label in evaluations.labels_of(name)}
         self._unended = [loop.prefix]
         self._is_forgotten = False
-        self._known = KnownLoops([], [])
+        self.known = KnownLoops([], [])
         self._orphaned_before: set[str] | None = None
         """The loops that were orphaned when this call began."""
         self._left_by_earlier_program: list[str] | None = None
@@ -40,7 +40,7 @@ class Others:
     def announce(self) -> None:
         """Tells the leader of the loop. The history comes after this, and has any earlier write."""
         self._session._set_loop(self._loop.prefix, "Running")
-        known = self._known = self._session._known_loops()
+        known = self.known = self._session._known_loops()
         if self._orphaned_before is None:
             self._orphaned_before = set(known.orphaned)
         self._unended = [self._loop.prefix, *known.unended]
@@ -76,7 +76,7 @@ class Others:
     def find_orphaned(self, history: list[Commit], losses: list[Loss]) -> str | None:
         """Describes a change that these losses undid, and whose own run cannot be told so just now."""
         standing = {key for _, key in history}
-        for key in self._known.orphaned_keys:
+        for key in self.known.orphaned_keys:
             is_idle = claims.is_claim(key) or evaluations.labels_in(key, of_writes=False) is not None
             if key not in standing and not is_idle:
                 return f"undid the step {key!r}, whose program has gone"
@@ -84,7 +84,7 @@ class Others:
             return None
         keys = (key for _, key in history)
         beside = list(itertools.dropwhile(lambda key: index_in(key, self._loop.prefix) is None, keys))
-        for prefix in self._known.orphaned:
+        for prefix in self.known.orphaned:
             if prefix not in (self._orphaned_before or ()) or any(is_own(key, prefix) for key in beside):
                 return f"may have undone batches of the loop '{prefix}', whose program has gone"
         return None

@@ -92,6 +92,9 @@ class Backend(ABC):
     def _interrupt_loop(self, prefix: str) -> None:  # noqa: B027
         """The same for a loop that is raising. It waits only briefly, and does not fail."""
 
+    def _set_reported(self, prefix: str, batches: int | None) -> None:  # noqa: B027
+        """Tells the run's later sessions how far a loop's callback has come. It neither waits nor fails."""
+
     def _known_loops(self) -> KnownLoops:
         return KnownLoops([], [])
 

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from stepwise._session.claims import Claim
+from stepwise._session.records import Result
 from stepwise.errors import Loss
 
 
@@ -48,6 +49,10 @@ class Notes:
     """The prefixes of the loops that have caught up with all that earlier sessions did under them."""
     interrupted: dict[str, int] = field(default_factory=dict)
     """By the prefix of each loop whose last call raised, how many batches it had submitted."""
+    reported: dict[str, int] = field(default_factory=dict)
+    """By the prefix of each unended loop that has a callback, how many batches that has been given."""
+    unreported: dict[str, dict[int, Result]] = field(default_factory=dict)
+    """For each such loop whose last call raised, the results that had come for its later batches."""
     acknowledging: threading.RLock = field(default_factory=threading.RLock)
     """While a thread holds this, no other can tell the listeners of a loss, or acknowledge one."""
     _listeners: dict[object, list[Loss]] = field(default_factory=dict)

@@ -80,6 +80,8 @@ class KnownLoops(NamedTuple):
     """Nobody can tell these of a loss, since their runs have no name and no open session."""
     orphaned_keys: Sequence[str] = ()
     """The last key of each series that such a run has lost, in the losses that are yet to be acknowledged."""
+    reported: Mapping[str, int] = {}
+    """How many batches each loop has given to its callback."""
 
 
 LoopState = str | dict[str, int]

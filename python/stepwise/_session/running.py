@@ -95,9 +95,9 @@ def check_change(session: Session, variable: str, done: str) -> None:
 
 
 def check_not_handed_on(session: Session, variables: Iterable[str], key: str = "") -> None:
-    """Refuses a change that a loop's callback makes through another session. A crash could leave it out.
+    """Refuses a change that a loop's callback makes through another session. A crash could repeat it.
 
-    Under one of the loop's own keys it is the loop's own work, which nothing leaves out.
+    Under one of the loop's own keys it is the loop's own work, which commits once.
     """
     for other, loop in list(_loops.items()):
         is_callback = other is not session and loop.thread == threading.get_ident()

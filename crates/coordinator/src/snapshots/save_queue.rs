@@ -23,8 +23,10 @@ use crate::outbox::Caller;
 use crate::store_jobs::StoreOutput;
 use crate::wait::Patience;
 
-/// Once a save has waited this long for those ahead of it, one checkpoint serves it and all those behind it.
-const LONG_WAIT: Duration = Duration::from_secs(2);
+/// A save keeps its own checkpoint until it has waited this long for those ahead of it.
+const LEAST_WAIT: Duration = Duration::from_secs(2);
+/// After that, one checkpoint serves it and all those behind it, if the last would otherwise be this late.
+const LONG_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub enum Purpose {
@@ -106,6 +108,8 @@ pub(super) struct Saves {
     pub(super) store: StoreWatch,
     /// What each task is asked for in the next stage of a full save, once a stage has shown how long it takes.
     pub(super) stage_bytes: Option<u64>,
+    /// How long the last save's last stage took.
+    pub(super) last_took: Duration,
     /// What the full save under way has yet to rewrite.
     pub(super) lacking_bytes: u64,
     /// When this leader took over, until it has had a full save. The last may have left one between two stages, which will be sent again.
@@ -171,7 +175,7 @@ impl Saves {
         });
         let (queue, store) = (inherited.into_iter().collect(), StoreWatch::new(now));
         let full_left_at = full_since.is_none().then_some(now);
-        Self { queue, store, stage_bytes: None, lacking_bytes: 0, full_left_at }
+        Self { queue, store, stage_bytes: None, last_took: Duration::ZERO, lacking_bytes: 0, full_left_at }
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
@@ -217,7 +221,12 @@ impl Saves {
     ///
     /// Rule: a save that has nothing left to write keeps its cut, or each of those others would be moved on again when its turn came.
     pub(super) fn catch_up(&mut self, metadata: &Metadata, now: Duration) {
-        let is_late = |save: &Save| matches!(save.stage, Stage::Waiting) && now - save.asked_at >= LONG_WAIT;
+        let end = now + self.last_took * self.queue.len() as u32;
+        let is_late = |save: &Save| {
+            matches!(save.stage, Stage::Waiting)
+                && now - save.asked_at >= LEAST_WAIT
+                && end - save.asked_at >= LONG_WAIT
+        };
         let is_written = |save: &Save| {
             save.cut
                 .versions

@@ -175,7 +175,9 @@ impl Snapshots {
         if self.saves.store.outage().is_none() {
             self.saves.store = StoreWatch::new(cx.now);
         }
-        self.saves.queue.pop_front().expect("it was just run")
+        let save = self.saves.queue.pop_front().expect("it was just run");
+        self.saves.last_took = cx.now - save.began_at;
+        save
     }
 
     /// How far the saves have come, while there are any.

@@ -59,6 +59,8 @@ impl Steps {
             _ if cancel.is_some_and(|(by, at)| by == session && caller.call < at) => {
                 self.answer_rejected(cx, &step, Error::Cancelled)
             }
+            // Its session's later steps have gone on, so they cannot fail with it.
+            _ if may_precede_cancel && is_resent => self.answer_rejected(cx, &step, Error::Cancelled),
             _ if self.take_withdrawal(session, step.key) || may_precede_cancel => {
                 self.break_streak(cx, session, caller.call, step.streak);
                 let why = "another session of the run has cancelled this key; submit it again to run it";

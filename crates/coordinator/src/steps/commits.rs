@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use stepwise_graph::GraphError;
 use stepwise_ledger::change::{Commit, Edit, SessionEdit};
-use stepwise_ledger::fetches::weight;
-use stepwise_ledger::workspace::KEPT_BYTES_A_STEP;
+use stepwise_ledger::fetches::are_small;
 use stepwise_protocol::client::{Error, Request};
 use stepwise_protocol::step::Failure;
 use stepwise_protocol::{PlanId, StepKey, StepNumber};
@@ -182,7 +181,8 @@ impl Steps {
         let PendingRequest { session, caller, kind: RequestKind::Step(step), .. } = pending else {
             unreachable!("only steps are launched")
         };
-        let kept = if weight(&fetches) <= KEPT_BYTES_A_STEP { fetches.clone() } else { Vec::new() };
+        let kept = if are_small(&fetches) { fetches.clone() } else { Vec::new() };
+        let owned = cx.ledger.log_version() >= 12;
         let (Attempt { key, reserved_number, .. }, writes) = (&attempt, attempt.route.writes.clone());
         assert_eq!(key.epoch, cx.state(self.id).epoch, "a step commits only in the epoch that it ran in");
         assert!(
@@ -201,7 +201,17 @@ impl Steps {
         }
         cx.edit(
             self.id,
-            Edit::Commit(Commit { session, call, ticket, reserved_number, request, writes, subsets, kept }),
+            Edit::Commit(Commit {
+                session,
+                call,
+                ticket,
+                reserved_number,
+                request,
+                writes,
+                subsets,
+                kept,
+                owned,
+            }),
         );
         let number = reserved_number.unwrap_or(cx.metadata(self.id).committed);
         self.keys.commit(cx.state(self.id), (step.key, request_key.len()), number);

@@ -56,6 +56,8 @@ pub struct Steps {
     sessions: BTreeMap<SessionId, Session>,
     /// The sessions with anything in their queues, in the order of their turns.
     turns: VecDeque<SessionId>,
+    /// The prefixes of the unended loops whose runs have had a session close in this term.
+    left_loops: BTreeSet<String>,
     keys: Keys,
     order: Order,
     /// The steps that are queued or running, and their feeds.
@@ -84,6 +86,7 @@ impl Steps {
             id,
             sessions: BTreeMap::new(),
             turns: VecDeque::new(),
+            left_loops: BTreeSet::new(),
             keys: Keys::default(),
             order: Order::new(cx.state(id)),
             pending_steps: 0,

@@ -94,8 +94,10 @@ impl Steps {
 
     /// Forgets what waits in a session, and takes back its running steps.
     pub fn close(&mut self, cx: &Context, id: SessionId) {
-        let queue = self.sessions.remove(&id).into_iter().flat_map(|session| session.queue);
-        queue.for_each(|pending| self.stop_counting(&pending));
+        if let Some(session) = self.sessions.remove(&id) {
+            session.queue.iter().for_each(|pending| self.stop_counting(pending));
+            self.note_left_loops(cx, &session.run);
+        }
         self.turns.retain(|&session| session != id);
         self.cancel_orphans(cx, id);
     }

@@ -68,6 +68,20 @@ fn a_cancel_holds_for_its_sessions_earlier_calls_that_are_sent_again_and_for_no_
 }
 
 #[test]
+fn an_attempt_that_another_session_has_cancelled_is_told_so_again_once_its_next_step_has_committed() {
+    let (mut world, mut far, mut near) = pair();
+    let (twin, own) = (world.submit(&mut far, "a"), world.submit(&mut near, "a"));
+    world.call(&mut near, Request::Cancel(own)).unwrap();
+    world.launches = None;
+    assert_eq!(world.run(&mut far, "b"), Ok(1));
+    assert_eq!(world.reply(&far, twin), Some(Err(Error::Cancelled)));
+    world.reconnect(&mut far);
+    let Request::Submit(submit) = step("a", 1, 0) else { unreachable!() };
+    world.send_as(&far, twin, Request::Submit(stepwise_protocol::client::Submit { resent: true, ..submit }));
+    assert_eq!(world.wait(&far, twin), Err(Error::Cancelled));
+}
+
+#[test]
 fn an_attempt_fails_only_at_its_own_place_in_its_own_session() {
     let (mut world, mut crashed, mut heir) = pair();
     let failed = world.submit(&mut crashed, "b");

@@ -197,3 +197,37 @@ fn a_backup_hides_a_write_from_a_log_that_is_lost_or_as_old() {
         assert!(!lost_log_hides_write(&mut world), "it is lost once");
     }
 }
+
+#[test]
+fn how_far_a_callback_has_come_outlasts_the_loops_program_and_the_log() {
+    let (mut world, mut client, _) = looping();
+    world.call(&mut client, Request::Reported("run/fit0/".into(), Some(1))).unwrap();
+    world.call(&mut client, Request::Save).unwrap();
+    lose_log_and_agents(&mut world);
+    let mut heir = world.client("run");
+    tell(&mut world, &mut heir, "run/fit0/", LoopState::Running);
+    let Ok(Reply::Loops { reported, .. }) = world.call(&mut heir, Request::Loops) else { panic!() };
+    assert_eq!(reported, [("run/fit0/".into(), 1)].into());
+}
+
+#[test]
+fn a_save_ends_the_record_for_a_loop_only_if_no_program_can_resume_it() {
+    for (run, has_left, is_abandoned) in
+        [("unnamed-1", true, true), ("unnamed-1", false, false), ("named", true, false)]
+    {
+        let (mut world, mut writer) = resting();
+        let (mut client, prefix) = (world.stranger(run, None), format!("{run}/fit0/"));
+        client.open.is_named = run == "named";
+        world.reconnect(&mut client);
+        tell(&mut world, &mut client, &prefix, LoopState::Running);
+        world.run(&mut client, &format!("{prefix}0")).unwrap();
+        if has_left {
+            world.input(crate::Input::Disconnected(client.connection));
+        }
+        world.call(&mut writer, Request::Save).unwrap();
+        world.run(&mut writer, "bonus").unwrap();
+        let Ok(Reply::Loops { forgotten, .. }) = world.call(&mut writer, Request::Loops) else { panic!() };
+        assert_eq!(forgotten.contains(&prefix), is_abandoned, "{run} {has_left}");
+        assert_eq!(lost_log_hides_write(&mut world), !is_abandoned, "{run} {has_left}");
+    }
+}

@@ -149,15 +149,15 @@ fn the_newest_of_the_unfinished_saves_goes_on() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: save_takes_in_later_steps_after_a_short_wait")]
-fn a_save_that_has_waited_only_three_seconds_keeps_its_step() {
-    let (mut world, mut keeper, _) = holding();
-    let calls = ["b", "c", "d"].map(|key| {
-        world.run(&mut keeper, key).unwrap();
-        world.send(&mut keeper, Request::Save)
-    });
-    world.pass(seconds(3));
-    world.release_saves();
-    let step = saved(world.wait(&keeper, calls[1])).step.0;
-    assert_eq!(step, 3, "known issue: save_takes_in_later_steps_after_a_short_wait");
+fn a_waiting_save_keeps_its_step_unless_the_queue_would_take_ten_seconds() {
+    for (first_takes, step) in [(3, 3), (4, 4)] {
+        let (mut world, mut keeper, _) = holding();
+        let calls = ["b", "c", "d"].map(|key| {
+            world.run(&mut keeper, key).unwrap();
+            world.send(&mut keeper, Request::Save)
+        });
+        world.pass(seconds(first_takes));
+        world.release_saves();
+        assert_eq!(saved(world.wait(&keeper, calls[1])).step.0, step);
+    }
 }

@@ -241,6 +241,7 @@ impl Workspace {
         match places::place(cx, self.id, (session, caller.call), (keep, is_full), found_whole)? {
             Placing::Answer(first) => self.durability.reply_when_published(cx, caller, Reply::Saved(first)),
             Placing::Write(placed) => {
+                self.steps.abandon_orphaned_loops(cx);
                 let request =
                     SaveRequest { session, caller, user: self.steps.user_of(session), placed: Some(placed) };
                 let present = self.steps.pins_of_present(cx);

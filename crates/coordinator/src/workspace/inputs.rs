@@ -107,6 +107,11 @@ impl Workspace {
                     cx.out.reply_after_log(caller, Ok(Reply::Done));
                 }
             }
+            Request::Reported(prefix, batches) => {
+                access?;
+                self.steps.note_reported(cx, prefix, batches);
+                cx.out.reply(caller, Ok(Reply::Done));
+            }
             Request::Loops => {
                 access?;
                 let loops = self.steps.known_loops(cx, session);

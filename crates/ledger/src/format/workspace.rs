@@ -119,6 +119,9 @@ struct StoredLoops {
     /// How the keys begin of the loops beside which writes may have gone unrecorded. Since version 6.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     forgotten: Vec<String>,
+    /// For the loops that have a callback, how many batches it has been given. Since version 8.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    reported: BTreeMap<String, u64>,
 }
 
 /// The last loop that a run began.
@@ -281,6 +284,7 @@ pub fn encode_manifest_with(metadata: &Metadata, reserved: StepNumber, indexes: 
             unended: metadata.loops.unended.iter().map(|it| it.prefix.clone()).collect(),
             last_outside_write: metadata.loops.last_outside_write.0,
             forgotten: metadata.loops.forgotten.iter().cloned().collect(),
+            reported: metadata.loops.reported(),
         }),
         keeps: StoredKeeps::new(&metadata.keeps),
         fork: metadata.fork.as_ref().map(StoredFork::new),
@@ -288,7 +292,8 @@ pub fn encode_manifest_with(metadata: &Metadata, reserved: StepNumber, indexes: 
         standing_drops: Vec::new(),
     };
     let has_repair = metadata.checkpoints.iter().any(|it| it.inherited_digest.is_some());
-    encode_in(if has_repair { VERSION } else { USUAL_VERSION }, "manifest", &stored)
+    let has_reports = metadata.loops.unended.iter().any(|it| it.reported.is_some());
+    encode_in(if has_repair || has_reports { VERSION } else { USUAL_VERSION }, "manifest", &stored)
 }
 
 /// Every reserved step number counts as used, since a client may have seen it. Shards have no versions or standbys.
@@ -315,8 +320,11 @@ fn load(stored: StoredManifest, resolver: &mut Resolver) -> Result<Metadata, Fla
             undone_drops,
             hides_write,
         };
-    let load_loops = |StoredLoops { unended, last_outside_write, forgotten }| Loops {
-        unended: unended.into_iter().map(Loop::recovered).collect(),
+    let load_loops = |StoredLoops { unended, last_outside_write, forgotten, reported }| Loops {
+        unended: unended
+            .into_iter()
+            .map(|it| Loop::recovered(it.clone(), reported.get(&it).copied()))
+            .collect(),
         forgotten: forgotten.into_iter().collect(),
         last_outside_write: StepNumber(last_outside_write),
     };

@@ -106,6 +106,8 @@ impl WorkspaceState {
                 metadata.runs.entry(run.clone()).and_modify(|run| run.last_loop = Some(*begun));
             }
             Edit::Loop(prefix, session, state) => self.set_loop(prefix, *session, *state),
+            Edit::OfLoop(prefix, edit) => self.edit_loop(prefix, *edit),
+            Edit::Provisional(variables) => self.provisional.clone_from(variables),
             Edit::EndRun(run) => {
                 metadata.runs.entry(run.clone()).and_modify(|run| run.ended = true);
                 self.end_loops_of(run);
@@ -194,7 +196,7 @@ impl WorkspaceState {
         self.evaluations.note_commit(commit, &self.metadata, self.change_count);
         self.note_commit_beside_loops(commit);
         if !commit.kept.is_empty() {
-            self.fetches.keep(step, &commit.kept);
+            self.fetches.keep_for(commit.owned.then_some(commit.session), step, &commit.kept);
         }
     }
 
@@ -212,6 +214,9 @@ impl WorkspaceState {
         self.begin_epoch();
         let version = self.load_version();
         self.evaluations = Evaluations::default();
+        if rollback.reason.is_some() {
+            self.provisional.clear();
+        }
         // After a rollback that is not exact, the log may not know what its versions have come to name.
         let is_known = rollback.exact && rollback.checkpoint == self.metadata.base;
         self.saving.note_rollback(&self.metadata, version, is_known);

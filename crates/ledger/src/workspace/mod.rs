@@ -28,9 +28,6 @@ use super::sessions::Sessions;
 pub use super::uploads::Upload;
 pub use super::witnesses::{Activity, Witness};
 
-/// The most that one step's fetches may weigh and still be kept with its key: 64 KiB, and their overhead.
-pub const KEPT_BYTES_A_STEP: usize = 68 << 10;
-
 /// All that the log holds of one workspace.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkspaceState {
@@ -82,6 +79,9 @@ pub struct WorkspaceState {
     pub(super) forgot_loop_after: Option<Serial>,
     /// The variables that no step has read or written. The store does not have this, so after a recovery there are none.
     pub unused_variables: BTreeSet<VariableId>,
+    /// The variables that a new leader drops, since only steps that have not committed have asked for them.
+    #[serde(default)]
+    pub provisional: BTreeSet<VariableId>,
     /// Each hears of a step before any client does, unless the store has.
     pub witnesses: BTreeSet<Witness>,
     /// Those that an old disk could still take for witnesses, until there is a manifest newer than this.
@@ -127,6 +127,7 @@ impl WorkspaceState {
             owed_manifest: None,
             forgot_loop_after: None,
             unused_variables: BTreeSet::new(),
+            provisional: BTreeSet::new(),
             witnesses: BTreeSet::new(),
             dismissed: BTreeMap::new(),
             fetches: KeptFetches::default(),

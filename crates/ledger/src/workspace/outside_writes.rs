@@ -18,7 +18,7 @@ use stepwise_protocol::client::{LoopState, SessionId};
 use super::WorkspaceState;
 use crate::change::Commit;
 use crate::history::{Request, RunId};
-use crate::loops::Loop;
+use crate::loops::{Loop, LoopEdit};
 use crate::manifest::Serial;
 
 /// The most unended loops that a workspace keeps track of. The oldest is forgotten beyond that.
@@ -57,6 +57,7 @@ impl WorkspaceState {
     pub(super) fn set_loop(&mut self, prefix: &str, session: SessionId, state: LoopState) {
         let unended = &mut self.metadata.loops.unended;
         let earlier = unended.iter().position(|it| it.prefix == prefix).map(|at| unended.remove(at));
+        let reported = earlier.as_ref().and_then(|it| it.reported);
         let is_shared = earlier.is_some_and(|it| it.is_shared || it.session.is_some_and(|it| it != session));
         if let LoopState::Ended(last) = state {
             if self.records_outside_writes() {
@@ -67,7 +68,14 @@ impl WorkspaceState {
             }
         } else {
             let session = (state == LoopState::Running).then_some(session);
-            let this = Loop { prefix: prefix.into(), session, is_shared, idle_saves: 0 };
+            let this = Loop {
+                prefix: prefix.into(),
+                session,
+                is_shared,
+                idle_saves: 0,
+                reported,
+                is_abandoned: false,
+            };
             let leaves_batches = this.is_interrupted() && unended.iter().any(|it| it.session.is_some());
             unended.push(this);
             if unended.len() > MOST_LOOPS {
@@ -76,6 +84,19 @@ impl WorkspaceState {
             }
             if leaves_batches {
                 self.note_outside_write(self.metadata.head, None);
+            }
+        }
+    }
+
+    pub(super) fn edit_loop(&mut self, prefix: &str, edit: LoopEdit) {
+        let Some(this) = self.metadata.loops.unended.iter_mut().find(|it| it.prefix == prefix) else {
+            return;
+        };
+        match edit {
+            LoopEdit::Reported(batches) => this.reported = batches,
+            LoopEdit::Abandoned => {
+                this.is_abandoned = true;
+                self.forget_loop(prefix.into());
             }
         }
     }
@@ -144,7 +165,7 @@ impl WorkspaceState {
 
     /// Whether a loop relies on the record. One that is forgotten does so until a manifest says that it is.
     fn records_outside_writes(&self) -> bool {
-        !self.metadata.loops.unended.is_empty() || self.forgot_loop_after.is_some()
+        self.metadata.loops.unended.iter().any(|it| !it.is_abandoned) || self.forgot_loop_after.is_some()
     }
 
     fn is_batch(&self, request: &Request) -> bool {

@@ -95,6 +95,9 @@ pub enum Reply {
         /// The last key of each series of such a run's, in the losses that the session has yet to acknowledge.
         #[serde(default)]
         orphaned_keys: Vec<String>,
+        /// What those of either kind last said by [`Request::Reported`](super::Request::Reported).
+        #[serde(default)]
+        reported: BTreeMap<String, u64>,
     },
     /// A parcel to fill or to collect for this call. It is [`NEWS`](super::NEWS), and comes before the call's answer.
     Parcel(CallId, Parcel),

@@ -153,6 +153,9 @@ pub enum Request {
     Collected(Vec<ParcelId>),
     /// For the depot of an agent that the client cannot reach. Answered by [`Reply::Done`](super::Reply::Done), and later by [`Reply::Forwarded`](super::Reply::Forwarded).
     Forward(DepotRequest),
+    /// Says how many of a loop's batches have been reported to its callback, or with none that no earlier one is to be. Answered by
+    /// [`Reply::Done`](super::Reply::Done).
+    Reported(String, Option<u64>),
 }
 
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
@@ -227,6 +230,7 @@ impl Request {
             | Self::LastLoop
             | Self::Loop(..)
             | Self::Loops
+            | Self::Reported(..)
             | Self::PinRows(_)
             | Self::Peek(..)
             | Self::Collected(_)

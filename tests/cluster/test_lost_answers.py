@@ -1,4 +1,4 @@
-"""Open bugs in what a program is told after a broken connection, a new leader or a pause of its own."""
+"""What a program is told after a broken connection, a new leader or a pause of its own."""
 
 import shutil
 import signal
@@ -38,8 +38,8 @@ def cluster():
         yield cluster
 
 
-def expect_fetches(cluster, meanwhile, tensors=1, size=1, loses_answer=True):
-    """A program's step commits while it is paused. It goes on after `meanwhile`, and must get its fetches."""
+def error_of_paused_program(cluster, meanwhile, tensors=1, size=1, loses_answer=True):
+    """A program's step commits while it is paused. It goes on after `meanwhile`, and asks for its fetches."""
     other, g = cluster.session("w"), sw.Graph()
     ahead = other.compile(updates=g.variable("total", (), "int64").add(counted(g))).submit(FOR_EVER)
     other.status()
@@ -59,7 +59,7 @@ def expect_fetches(cluster, meanwhile, tensors=1, size=1, loses_answer=True):
             finally:
                 program.kill()
     assert error
-    expect_fixed(error == "None", error)
+    return None if error == "None" else error
 
 
 def test_a_step_whose_cancel_went_unanswered_is_not_called_unavailable(cluster):
@@ -77,14 +77,13 @@ def test_a_step_whose_cancel_went_unanswered_is_not_called_unavailable(cluster):
     assert not isinstance(error, sw.Unavailable)
 
 
-@known_issue("small_fetches_expire_after_a_broken_connection")
 @pytest.mark.parametrize(("scalars", "evaluations"), [(300, 0), (1, 300)])
 def test_small_fetches_outlast_a_broken_connection(cluster, scalars, evaluations):
     def evaluate(session):
         step = session.compile(sw.arange(7500) + sw.Graph().variable("total", (), "int64"))
         wait([step.submit() for _ in range(evaluations)])
 
-    expect_fetches(cluster, evaluate, tensors=scalars)
+    assert not error_of_paused_program(cluster, evaluate, tensors=scalars)
 
 
 @known_issue("small_fetches_expire_with_the_masters_log")
@@ -97,11 +96,12 @@ def test_the_small_fetches_of_a_saved_step_outlast_the_masters_log(cluster):
         shutil.rmtree(cluster.data / master.name)
         cluster.restart(master)
 
-    expect_fetches(cluster, save_and_lose_log)
+    error = error_of_paused_program(cluster, save_and_lose_log)
+    expect_fixed(not error, error)
 
 
 def test_a_paused_program_gets_the_fetches_of_a_step_that_committed_meanwhile(cluster):
-    expect_fetches(cluster, lambda _: time.sleep(35), size=16_000, loses_answer=False)
+    assert not error_of_paused_program(cluster, lambda _: time.sleep(35), size=16_000, loses_answer=False)
 
 
 @known_issue("reshard_fails_at_once_under_a_new_leader")

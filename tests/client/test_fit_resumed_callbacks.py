@@ -1,0 +1,74 @@
+"""`on_result` is given every batch, or `fit` says that it cannot be, however the loop is interrupted."""
+
+import subprocess
+import sys
+
+import pytest
+from fit_programs import Crash, adding, crash
+
+import stepwise as sw
+
+HANDS_ON = """
+import os, sys, stepwise as sw
+from concurrent.futures import ThreadPoolExecutor
+address, workspace, in_flight, size, fate = sys.argv[1:]
+total = sw.Graph().variable("total", (), "int64")
+bonus = sw.connect(address, workspace, "side").compile(updates=total.add(1000))
+step = sw.connect(address, workspace, "night").compile(sw.arange(int(size)) + total, total.add(1))
+def on_result(index, _):
+    print(index, flush=True)
+    if index == 4:
+        step.session.read(total)  # The leader has heard of the earlier calls by the time that it answers.
+        fate == "dies" and os.kill(os.getpid(), 9)
+        ThreadPoolExecutor().submit(bonus.run, key="bonus").result()
+sw.fit(step, 10, int(in_flight), on_result=on_result)
+"""
+
+
+def hand_on(cluster, *arguments):
+    command = [sys.executable, "-c", HANDS_ON, cluster.address, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("in_flight", [1, 16])
+def test_a_write_that_a_callback_hands_to_a_thread_outlasts_a_crash(cluster, in_flight):
+    name = f"handed-{in_flight}"
+    runs = [hand_on(cluster, name, in_flight, 1, fate) for fate in ("dies", "lives", "lives")]
+    assert [it.returncode for it in runs] == [-9, 0, 0]
+    assert [it.stdout.split() for it in runs] == [list("01234"), list("456789"), []]
+    with cluster.session(name) as session:
+        assert session.read("total") == 1010
+
+
+def test_a_resumed_loop_says_once_that_a_result_went_with_its_program(cluster):
+    runs = [hand_on(cluster, "large", 1, 20_000, fate) for fate in ("dies", "lives", "lives")]
+    assert [it.returncode for it in runs] == [-9, 1, 0]
+    assert "ResultExpired: batch 4 has committed" in runs[1].stderr and runs[2].stdout.split() == list(
+        "56789"
+    )
+
+
+@pytest.mark.parametrize("size", [1, 20_000])
+def test_the_batches_behind_a_callback_that_raised_are_reported_by_the_next_call(session, size):
+    total, seen = sw.Graph().variable(f"total-{size}", (), "int64"), []
+    step = session.compile(sw.arange(size) + total, total.add(1))
+
+    def on_result(index, result):
+        seen.append((index, result.value[0]))
+        if index == 4:
+            crash()
+
+    with pytest.raises(Crash):
+        sw.fit(step, 30, on_result=on_result)
+    assert sw.fit(step, 30, on_result=on_result).resumed_from > 5
+    assert seen == [(index, index) for index in range(30)]
+
+
+def test_no_batch_is_owed_from_before_a_call_with_no_callback(session):
+    step, seen = adding(session), []
+    with pytest.raises(Crash):
+        sw.fit(step, 30, on_result=lambda *_: crash())
+    with pytest.raises(Crash):
+        sw.fit(step, lambda index: {} if index < 25 else crash())
+    sw.fit(step, 30, on_result=lambda index, _: seen.append(index))
+    assert seen == list(range(25, 30))
