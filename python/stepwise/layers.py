@@ -9,6 +9,7 @@ from __future__ import annotations
 import dataclasses
 import itertools
 import math
+import re
 import zlib
 from typing import Any, Literal
 
@@ -224,7 +225,7 @@ def _bias_init(init: Any) -> Any:
     def source(name: str) -> dict[str, Any]:
         ((kind, fields),) = init.source(name.removesuffix("bias") + "weight").items()
         key = "variable" if kind == "Checkpoint" else "tensor"
-        return {kind: fields | {key: fields[key].removesuffix("weight") + "bias"}}
+        return {kind: fields | {key: re.sub(r"(weight|kernel)?(:0)?$", r"bias\2", fields[key], count=1)}}
 
     rest: Any = None if isinstance(init.rest, str | None) else 0
     if isinstance(init.rest, sw.init.Columns):
@@ -251,7 +252,11 @@ class Layer:
 
 
 class Linear(Layer):
-    """`x @ weight + bias`, on the last axis."""
+    """`x @ weight + bias`, on the last axis.
+
+    If `init` is a file or a checkpoint, the bias comes from there too, by the weight's name with `bias` for
+    its `weight` or `kernel`. If there is none of that name, it starts at 0.
+    """
 
     def __init__(
         self,
