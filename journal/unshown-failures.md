@@ -4,16 +4,14 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 
 ## Late calls
 
-- A client had not finished 120 s after all faults had healed, and its scrub had failed for making no headway. It has no diagnosis (`names` 1760025466 at `c06b35c6` and `dd8ab6c7`; [the seeds of 0.3](seeds-of-release-0-3.md)).
 - Later steps of other plans take up to half of a slow task's turns, so the earliest may end after 30 s beside short freezes. [That breaks no promise](what-the-bound-covers.md), but the judge of time fails it (`relapses` 310013210 and 620163049; [more](judging-the-time-bound.md)).
 - Steps ended after 33 to 111 s in seeds that were never traced. Some resembled a bug that has since been fixed (`relapses` 410054149, 410395049, 410436399 and 410488174 at `362d33d1`; [more](last-sweep-of-seeds.md)).
 - On an overloaded machine, 24 calls ended after 30.0 to 35.5 s. Without the client's own pauses, one still took 30.2 s (turnover, seed 83; [the eighth check](promise-check-8.md)).
-- A warm start of 1.3 MB raised `OutcomeUnknown` after 33.8 s, on a store that was flaky for 6.8 s and then away. The documents count from the store's silence ([the seventh check](promise-check-7.md)).
 
 ## Errors that a recorded bug may explain
 
 - Nine calls got `OutcomeUnknown` from a store that was only slow, and blamed "one fault after another" (`slow_saves`, seed 121; [the twelfth check](promise-check-12.md)). [Straggling requests](bugs/small_saves_fail_on_a_store_that_only_straggles.md) give that error, but in other words.
-- By reading, copies of first values share their failures, as [one user's large saves](bugs/silent_writes_of_one_workspace_fail_its_users_other_save.md) do.
+- By reading, copies of first values share their failures, as [one user's large saves](bugs/silent_writes_of_one_workspace_fail_its_users_other_save.md) did.
 
 ## Limits of the bound that `docs/promises.md` states
 
@@ -43,7 +41,6 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 - The twelfth check recorded none of these promises: an arriving step fails only for its own rows, a full link makes no machine slow, loads fail only for their own parts, and `after_stop`.
 - Small reads that do not wait for later records were not checked across a rollback ([the eleventh check](promise-check-11.md)).
 - Bulk data was judged only on a table of 12 MB, with faults of at most 7 s. A feed that the leader forwards has no test on a thin link.
-- [The design that kept workspaces apart](workspaces-apart-at-the-store.md) has two flaws, should it come back. With a full `TMPDIR` a scrub called a sound part damaged, and spilled reads counted against no user.
 
 ## The store's commands and exports
 

@@ -1,7 +1,5 @@
 # Keeping workspaces apart at a slow or silent store
 
-*This design is in `6c787e86`, and [was removed](#why-it-was-removed).*
-
 ## The problem
 
 A task's workspaces shared one window of requests, and the memory for their parts. A request that never ends keeps both. So others had to be let past it, which takes more memory, or be failed with it, lest each wait 15 s in turn.
@@ -35,10 +33,15 @@ Our first two tests of reads passed on the old code too, if slowly, so one that 
 - Spilled pages count in a process's resident size while the system has room for them. If `TMPDIR` is full, such a read fails as the store's would, and is asked for again. A save just goes on waiting.
 - Copies of first values still take turns by user, and share failures, as [before](bugs/many_users_warm_starts_escape_task_memory.md).
 
-## Why it was removed
+## Why it was removed, and came back
 
 **It was removed on a miscount.** The judge's `slow_saves` got `OutcomeUnknown` from a store that was only slow, and we took that to happen in two runs of four with this design, and in none without.
 We had searched the records for one message, in any phase. By the judge's own rule, one run of four failed with it, and one of four without (`0c7d7a77`, seed 121), all on an overloaded machine.
-So that failure has another cause, which is still to be found. The design should come back once the flaws below are mended.
+So that failure had another cause, most likely that [a queued save was charged for those ahead of it](headway-at-the-store.md).
 
-A reader found two flaws. With a full `TMPDIR`, a scrub called a sound part damaged, for which `5f2503ad` has an untested fix. And spilled reads counted against no user's share of the disk.
+A reader found two flaws, and the design came back with both mended.
+
+- With a full `TMPDIR`, a scrub called a sound part damaged. Want of room now says nothing of the part.
+- Spilled reads counted against no user. Each read and each save's buffers now count against their user's share of the task's disk, like any other spill. A user beyond that share fails only their own reads.
+
+`a_spilled_part_counts_against_its_reader_and_is_not_called_damaged_for_want_of_room`, in `crates/checkpoint/tests/store.rs`, shows both.

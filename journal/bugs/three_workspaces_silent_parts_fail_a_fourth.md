@@ -19,3 +19,5 @@ The silent ones had their errors within 26.2 s, as all six did when the whole st
 
 **Cost.** A read that passes overdue ones makes two more small requests first, and its workspace reads one part at a time meanwhile. A workspace that waits at a silent store may hear of that 4 s later.
 On a store that takes many seconds over every request, such a part takes twice as long, and so [a call that waits for it can fail](tries_slow_a_recovery_on_a_slow_store.md). That entry has a later fix, which spares the first few reads their tries.
+
+**Later.** [One rule](../workspaces-apart-at-the-store.md) has replaced these for parts, with tests of its own.

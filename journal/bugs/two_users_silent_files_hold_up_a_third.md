@@ -17,3 +17,5 @@ requests only if they have had no turn for 10 s, and tells them no file's name.
 **Cost.** Such a copy is slower on a store whose writes are.
 A task may read two parts beyond its allowance. The third user still waits up to 4 s for each of the others' silent parts. If the whole store is silent, a workspace may
 hear of that up to 10 s later than it did.
+
+**Later.** [One rule](../workspaces-apart-at-the-store.md) has replaced these for parts, with tests of its own.

@@ -2,6 +2,7 @@
 
 import shutil
 import threading
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -31,6 +32,22 @@ def test_models_that_differ_only_in_first_values_are_told_apart(tmp_path):
     with pytest.raises(sw.InvalidRequest, match="the delta applies to"):
         sw.serving.apply(tmp_path / "base", tmp_path / "delta")
     assert base.digest != delta.since_digest == other.digest
+
+
+def test_a_repair_that_has_a_new_variable_does_not_hide_it_from_the_next_delta(tmp_path):
+    with sw.local(1, 1) as cluster, cluster.session("w") as session:
+        save(session, 1, "monday")
+        sw.serving.export(cluster.store, "w", tmp_path / "base", "monday")
+        step = session.compile(updates=sw.Graph().variable("new", (64, 4), init=5).scatter_add([3], 1.0))
+        min(folders.parts(Path(cluster.store))).unlink()
+        assert session.scrub()
+        sw.serving.export(cluster.store, "w", tmp_path / "repair", session.save())
+        assert sw.serving.load(tmp_path / "repair").keys() == {"t", "new"}
+        step.run()
+        session.save(keep="tuesday")
+        sw.serving.export(cluster.store, "w", tmp_path / "delta", "tuesday", since="monday")
+        assert sw.serving.apply(tmp_path / "base", tmp_path / "delta")
+        assert np.array_equal(sw.serving.load(tmp_path / "base")["new"], session.read("new"))
 
 
 def test_seeded_variables_of_two_shapes_have_two_digests(tmp_path):

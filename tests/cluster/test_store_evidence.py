@@ -51,6 +51,22 @@ def test_a_backup_that_lacks_an_older_checkpoint_is_not_called_whole(tmp_path, e
     assert older.id in said and "is whole" not in said
 
 
+@pytest.mark.parametrize("flaw", ["has been replaced", "has no fence"])
+def test_an_identity_that_the_backups_files_contradict_is_not_believed(tmp_path, flaw):
+    save_alone(store := tmp_path / "store", "w", a=1)
+    (backup := tmp_path / "backup").mkdir()
+    old = (store / "identity").read_text()
+    if flaw == "has been replaced":
+        stepwise("store", "put-back", store, "--store", store)
+        save_alone(store, "w", b=2)
+        shutil.copytree(store, backup, dirs_exist_ok=True)
+    (backup / "identity").write_text(old)
+    before = contents(store).keys()
+    assert flaw in stepwise("store", "check", backup, succeeds=False)
+    assert flaw in stepwise("store", "put-back", backup, "--store", store, succeeds=False)
+    assert contents(store).keys() == before
+
+
 def test_cleaning_spares_what_is_not_the_stores(tmp_path):
     for store in (tmp_path / "workspaces/ads/store", tmp_path):
         save_alone(store, "w", a=1)

@@ -1,7 +1,6 @@
 """Open bugs in calls that are made while an earlier save's parts are being written."""
 
-import time
-from concurrent.futures import as_completed, wait
+from concurrent.futures import wait
 
 import pytest
 from known_issues import expect_fixed, known_issue
@@ -36,19 +35,3 @@ def test_a_shard_with_two_copies_moves_twice_during_a_save(bucket, cluster):
     wait([moves], 5)
     bucket.ended.set()
     expect_fixed(not moves.exception(), repr(moves.exception()))
-
-
-@known_issue("small_saves_fail_on_a_store_that_only_straggles")
-def test_small_saves_queue_behind_others_whose_requests_straggle(bucket, cluster):
-    def straggles(request):
-        return request.writes_part or (request.command == "PUT" and "/manifests/" in request.path)
-
-    steps, saves = [adder(cluster.session("w")) for _ in range(3)], []
-    steps[0].run()
-    bucket.before = lambda it: time.sleep(8.5 if straggles(it) else 0.4)
-    for step in steps * 4:
-        step.submit()
-        saves.append(step.session.start_save())
-        time.sleep(0.2)
-    for save in as_completed(saves):
-        expect_fixed(not save.exception(), repr(save.exception()))

@@ -27,12 +27,16 @@ class SlowRelay(socketserver.ThreadingTCPServer):
         """The share that take effect and get no answer."""
         self.spoils = ""
         """Parts whose paths contain this are read with their last bit flipped."""
+        self.silences = ""
+        """Parts whose paths contain this fall silent half way through a read or before a write's answer."""
+        self.silence_ends = threading.Event()
         self.holds_parts_until: threading.Event | None = None
         """A write of a part waits for the event that is here when it comes."""
         self.read_bytes: Counter[str] = Counter()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def close(self) -> None:
+        self.silence_ends.set()
         self.shutdown()
         self.server_close()
 
@@ -63,6 +67,9 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             data = answer.read()
         if relay.rng.random() < relay.unanswered:
             raise ConnectionResetError
+        is_silent = is_part and relay.silences and relay.silences in self.path
+        if self.command == "PUT" and is_silent:
+            relay.silence_ends.wait()
         if self.command == "GET" and is_part and answer.status < 300:
             relay.read_bytes[self.path] += len(data)
             if relay.spoils and relay.spoils in self.path:
@@ -72,6 +79,10 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         for name in headers.keys() - {"Transfer-Encoding"}:
             self.send_header(name, headers[name])
         self.end_headers()
+        if is_silent:
+            self.wfile.write(data[: len(data) // 2])
+            relay.silence_ends.wait()
+            data = data[len(data) // 2 :]
         self.wfile.write(data)
 
     do_GET = do_PUT = do_HEAD = do_POST = do_DELETE = relay

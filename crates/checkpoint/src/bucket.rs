@@ -21,7 +21,7 @@ use stepwise_tensor::Tensor;
 use url::Url;
 
 use crate::hedge::Hedge;
-use crate::object::{Created, Fetched, Mode, buffer};
+use crate::object::{Created, Fetched, Mode, Room, buffer};
 use crate::pacing::WriteRate;
 use crate::progress::{PIECE_BYTES, Progress};
 use crate::skew;
@@ -172,7 +172,12 @@ impl Bucket {
         Self::promptly(self.large_writes.run(|| async { Ok(self.client()?.copy(from, to).await?) })).await?
     }
 
-    pub(crate) async fn fetch(&self, name: &Path, sizes: RangeInclusive<u64>) -> io::Result<Fetched> {
+    pub(crate) async fn fetch(
+        &self,
+        name: &Path,
+        sizes: RangeInclusive<u64>,
+        room: &Room,
+    ) -> io::Result<Fetched> {
         let request = || async {
             match self.client()?.get(name).await {
                 Err(error) if is_missing_object(&error) => Ok(None),
@@ -185,7 +190,7 @@ impl Bucket {
         if !sizes.contains(&object.meta.size) {
             return Ok(Fetched::WrongSize(object.meta.size));
         }
-        let mut contents = buffer(object.meta.size)?;
+        let mut contents = buffer(object.meta.size, room)?;
         Self::receive(object, contents.bytes_mut()).await.map(|()| Fetched::Whole(contents))
     }
 
@@ -247,12 +252,6 @@ impl Bucket {
             io::Write::write_all(&mut room, &chunk)?;
         }
         if room.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
-    }
-
-    pub(crate) async fn try_bytes(&self, name: &Path, offsets: [u64; 2]) -> io::Result<()> {
-        let [first, last] = offsets
-            .map(|at| self.ask(move || async move { Ok(self.client()?.get_range(name, at..at + 1).await?) }));
-        futures_util::future::try_join(first, last).await.map(drop)
     }
 
     /// The names in each page.

@@ -13,7 +13,7 @@ pub enum StoreError {
         place: String,
         /// What the store said.
         reason: String,
-        /// Whether the store was not in its place, which tells nothing of its files.
+        /// Whether the store was not in its place, or there was no room to read into, which tells nothing of its files.
         is_away: bool,
     },
     /// The store answered, but the part is missing or is not what was written.
@@ -39,13 +39,15 @@ pub enum StoreError {
     Invalid(String),
 }
 
-/// The cause of an I/O error, if the store is not in its place.
+/// The cause of an I/O error, if the store is not in its place, or this machine has no room to read from it.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Away {
     #[error("the store's folder is not there; every machine must see the same one")]
     NoFolder,
     #[error("{0}")]
     OtherStore(String),
+    #[error("{0}")]
+    NoRoom(String),
 }
 
 impl StoreError {

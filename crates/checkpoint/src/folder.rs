@@ -17,7 +17,7 @@ use stepwise_ledger::manifest::{PART_DRAFT, RECORD_DRAFT};
 use stepwise_protocol::StoreIdentity;
 
 use crate::error::Away;
-use crate::object::{Created, Fetched, MAX_RECORD_BYTES, Mode, buffer};
+use crate::object::{Created, Fetched, MAX_RECORD_BYTES, Mode, Room, buffer};
 use crate::stride::Disk;
 use crate::watchdog::{Watchdog, note_progress};
 use crate::{direct, identity};
@@ -28,8 +28,6 @@ const MOST_SWAPS: usize = 8;
 pub(crate) struct Folder {
     root: PathBuf,
     pub watchdog: Watchdog,
-    /// The threads that tries of parts leave behind are counted apart, so that they fail no other call.
-    pub tries: Watchdog,
     disk: Disk,
     /// The name of a part whose folders have all been synced.
     anchor: Mutex<Option<PathBuf>>,
@@ -47,8 +45,8 @@ pub(crate) struct Held<'a> {
 
 impl Folder {
     pub fn new(root: PathBuf) -> Self {
-        let (watchdog, tries, disk, anchor) = Default::default();
-        Self { root, watchdog, tries, disk, anchor }
+        let (watchdog, disk, anchor) = Default::default();
+        Self { root, watchdog, disk, anchor }
     }
 
     pub fn make_root(&self) -> io::Result<()> {
@@ -84,7 +82,7 @@ impl Held<'_> {
 
     pub fn require_identity(&self) -> io::Result<()> {
         let Some(expected) = self.identity else { return Ok(()) };
-        let shown = self.fetch(identity::NAME, 0..=MAX_RECORD_BYTES)?;
+        let shown = self.fetch(identity::NAME, 0..=MAX_RECORD_BYTES, &Room::Memory)?;
         let contents = if let Fetched::Whole(contents) = &shown { Some(contents.bytes()) } else { None };
         identity::mismatch(expected, contents)
             .map_or(Ok(()), |why| Err(io::Error::other(Away::OtherStore(why))))
@@ -207,7 +205,12 @@ impl Held<'_> {
         }
     }
 
-    pub fn fetch(&self, name: &str, sizes: std::ops::RangeInclusive<u64>) -> io::Result<Fetched> {
+    pub fn fetch(
+        &self,
+        name: &str,
+        sizes: std::ops::RangeInclusive<u64>,
+        room: &Room,
+    ) -> io::Result<Fetched> {
         let file = match self.look_up(name, File::open) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return self.require_root().map(|()| Fetched::Missing);
@@ -218,7 +221,7 @@ impl Held<'_> {
         if !sizes.contains(&size) {
             return Ok(Fetched::WrongSize(size));
         }
-        let mut contents = buffer(size)?;
+        let mut contents = buffer(size, room)?;
         direct::read(&file, contents.bytes_mut())?;
         Ok(Fetched::Whole(contents))
     }
@@ -233,11 +236,6 @@ impl Held<'_> {
 
     pub fn read_ranges(&self, name: &str, ranges: &[std::ops::Range<u64>]) -> io::Result<Vec<u8>> {
         direct::read_ranges(&File::open(self.root.join(name))?, ranges)
-    }
-
-    pub fn try_bytes(&self, name: &str, offsets: [u64; 2]) -> io::Result<()> {
-        let file = File::open(self.root.join(name))?;
-        offsets.into_iter().try_for_each(|offset| file.read_exact_at(&mut [0], offset))
     }
 
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
@@ -365,7 +363,7 @@ mod tests {
         let parent = tempfile::tempdir().unwrap();
         let folder = Folder::new(parent.path().join("store"));
         let held = hold_and_replace(&folder);
-        assert!(held.fetch(MANIFEST, 0..=1).is_err());
+        assert!(held.fetch(MANIFEST, 0..=1, &Room::Memory).is_err());
         assert!(held.list("manifests/").is_err() && held.list_folders("manifests/").is_err());
     }
 

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::progress::Progress;
 
-/// With this many threads left behind, calls fail at once, so that the process does not run out of threads.
+/// With this many threads left behind, the calls of the workspaces that left them fail at once, so that the process does not run out of threads.
 const MOST_STUCK: usize = 128;
 /// One call to the store is still let through this often, since a file system that is mounted afresh frees no thread.
 const PROBE_EVERY: Duration = Duration::from_secs(20);
@@ -33,8 +33,8 @@ pub(crate) struct Watchdog(Mutex<Stuck>);
 /// The threads that have been left behind since a probe last succeeded.
 #[derive(Default)]
 struct Stuck {
-    /// Each is held by its thread alone.
-    threads: Vec<Weak<()>>,
+    /// Each is held by its thread alone, and comes with the workspace that it was for.
+    threads: Vec<(Weak<()>, String)>,
     /// When one was last left behind, or a probe began.
     tried_at: Option<Instant>,
 }
@@ -42,9 +42,10 @@ struct Stuck {
 impl Watchdog {
     pub async fn run<T: Send + 'static>(
         &self,
+        workspace: &str,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let is_probe = self.admit()?;
+        let is_probe = self.admit(workspace)?;
         let (progress, life, (sender, outcome)) = (Progress::default(), Arc::new(()), oneshot::channel());
         let (own, thread) = (progress.clone(), Arc::downgrade(&life));
         // A pool would run out of threads after a few outages.
@@ -56,21 +57,21 @@ impl Watchdog {
         })?;
         let Some(outcome) = progress.watch(outcome).await else {
             let mut stuck = self.lock();
-            stuck.threads.push(thread);
+            stuck.threads.push((thread, workspace.into()));
             stuck.tried_at = Some(Instant::now());
             return Err(hung());
         };
         if is_probe {
-            self.lock().threads.clear();
+            self.lock().threads.retain(|(_, other)| other != workspace);
         }
         outcome.map_err(|_| io::Error::other("a call to the file system panicked"))?
     }
 
     /// Checks that another thread may be risked, and says whether that is only as a probe.
-    fn admit(&self) -> io::Result<bool> {
+    fn admit(&self, workspace: &str) -> io::Result<bool> {
         let mut stuck = self.lock();
-        stuck.threads.retain(|thread| thread.strong_count() > 0);
-        if stuck.threads.len() < MOST_STUCK {
+        stuck.threads.retain(|(thread, _)| thread.strong_count() > 0);
+        if stuck.threads.len() < MOST_STUCK || stuck.threads.iter().all(|(_, other)| other != workspace) {
             return Ok(false);
         }
         if stuck.tried_at.is_some_and(|at| at.elapsed() < PROBE_EVERY) {
@@ -111,17 +112,18 @@ mod tests {
         is_held.recv().unwrap();
         let stuck_call = || {
             let lock = lock.clone();
-            watchdog.run(move || Ok(lock.read().is_ok()))
+            watchdog.run("ada", move || Ok(lock.read().is_ok()))
         };
         assert!(join_all((0..MOST_STUCK).map(|_| stuck_call())).await.iter().all(Result::is_err));
         assert!(stuck_call().await.is_err());
         assert_eq!(Arc::strong_count(&lock) - 2, MOST_STUCK, "no further thread is risked at once");
+        watchdog.run("bob", || Ok(())).await.unwrap();
 
         tokio::time::pause();
         tokio::time::advance(Duration::from_secs(60)).await;
         tokio::time::resume();
         for _ in 0..3 {
-            watchdog.run(|| Ok(())).await.unwrap();
+            watchdog.run("ada", || Ok(())).await.unwrap();
         }
         drop(release);
     }

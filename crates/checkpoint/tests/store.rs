@@ -1,12 +1,15 @@
 //! Parts and records in a real folder, and a bucket that is not there.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use proptest::prelude::*;
 use stepwise_checkpoint::{Created, Store, StoreError};
 use stepwise_protocol::store_identity::file_of;
 use stepwise_protocol::{Part, Piece, Rows, StoreId};
+use stepwise_tensor::account::Account;
 use stepwise_tensor::{DType, Tensor};
 use tempfile::TempDir;
 
@@ -450,4 +453,58 @@ async fn a_peer_that_was_slow_to_take_a_write_has_a_little_longer_to_answer() {
         tokio::join!(proxy.write_part("part", &piece), stopped.write_part("part", &piece));
     written.unwrap();
     assert!(failed.unwrap_err().to_string().contains("does not answer"));
+}
+
+/// A user's share of a task's disk, which has room for so many bytes.
+struct DiskShare(Arc<Room>);
+struct Room(AtomicUsize);
+
+impl Account for DiskShare {
+    fn admit(&self, _: usize) -> stepwise_tensor::Result<()> {
+        Ok(())
+    }
+
+    fn charge(&self, _: usize) {}
+
+    fn refund(&self, _: usize) {}
+
+    fn disk(&self) -> Option<Arc<dyn Account>> {
+        Some(self.0.clone())
+    }
+}
+
+impl Account for Room {
+    fn admit(&self, bytes: usize) -> stepwise_tensor::Result<()> {
+        let fits = bytes <= self.0.load(Relaxed);
+        fits.then_some(()).ok_or(stepwise_tensor::TensorError::NoRoom("the disk is full".into()))
+    }
+
+    fn charge(&self, bytes: usize) {
+        self.0.fetch_sub(bytes, Relaxed);
+    }
+
+    fn refund(&self, bytes: usize) {
+        self.0.fetch_add(bytes, Relaxed);
+    }
+}
+
+#[tokio::test]
+async fn a_spilled_part_counts_against_its_reader_and_is_not_called_damaged_for_want_of_room() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path().to_str().unwrap()).unwrap();
+    let store = store.expecting(Some(store.identify(StoreId(1)).await.unwrap()));
+    let piece =
+        Piece { rows: Rows::Range(0..4096), values: Tensor::from_slice(&[4096], &[7i64; 4096]).unwrap() };
+    let part = store.write_part("workspaces/w/parts/0", &piece).await.unwrap();
+    let room = Arc::new(Room((part.bytes as usize).into()));
+    let store = store.spilling(Some(Arc::new(DiskShare(room.clone()))));
+    let held = store.verify_part(&part).await.unwrap();
+    assert!(held == piece && room.0.load(Relaxed) == 0);
+    let refusal = store.verify_part(&part).await.unwrap_err();
+    assert!(
+        matches!(&refusal, StoreError::Unavailable { reason, .. } if reason.contains("full")),
+        "{refusal}"
+    );
+    drop(held);
+    assert_eq!(store.verify_part(&part).await.unwrap(), piece);
 }

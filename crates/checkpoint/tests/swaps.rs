@@ -52,7 +52,7 @@ impl Case {
         fs::write(parent.path().join("store/identity"), "7").unwrap();
         let part = store.write_part("w/part", &piece()).await.unwrap();
         let store = store.as_shown().await.unwrap();
-        assert_eq!(store.try_part(&part).await, Ok(()));
+        assert_eq!(store.spilling(None).read_part(&part).await, Ok(piece()));
         assert_eq!(store.outline_part(&part, 8).await.unwrap().rows(), &piece().rows);
         fs::write(parent.path().join("store/w/record"), "ours").unwrap();
         let folder = parent.path().join("other");
@@ -180,14 +180,15 @@ impl Server {
             {
                 ("412 Precondition Failed", Vec::new())
             }
-            ("PUT", _)
+            ("PUT" | "DELETE", _)
                 if head.contains("if-match")
                     && !head.contains(&format!("if-match: {}\r", etag(&objects[&key]))) =>
             {
                 ("412 Precondition Failed", Vec::new())
             }
             ("PUT", _) => {
-                objects.insert(key, body);
+                let source = head.lines().find_map(|line| line.strip_prefix("x-amz-copy-source: bucket/"));
+                objects.insert(key, source.map_or(body, |source| objects[source].clone()));
                 ("200 OK", Vec::new())
             }
             ("DELETE", _) => {

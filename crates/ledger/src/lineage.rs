@@ -76,7 +76,8 @@ impl Lineage {
         Self { tenures, last }
     }
 
-    fn holder_of(&self, token: Token) -> Option<Holder> {
+    /// Who held this token, if that is known.
+    pub fn holder_of(&self, token: Token) -> Option<Holder> {
         self.tenures.iter().rfind(|tenure| tenure.after.token < token).map(|tenure| tenure.holder)
     }
 }

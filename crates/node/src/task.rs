@@ -286,7 +286,7 @@ impl TaskProcess {
         if has_dropped_steps {
             self.store.keep_reading_only(|id| self.task.awaits_part(id));
         }
-        self.task.repeat_late_writes();
+        self.task.pass_late_writes();
         self.data.advance(&mut self.task);
         self.store.resume()
     }
@@ -295,8 +295,13 @@ impl TaskProcess {
     fn wait(&mut self) {
         // Asking also tells the pace that steps are running, or that a save is over.
         let rest = Some(self.rest()).filter(|_| self.task.has_chores());
-        let delays =
-            [rest, self.bulk_delay(), self.slow_read_delay(), self.store.delay(), self.task.repeat_delay()];
+        let delays = [
+            rest,
+            self.bulk_delay(),
+            self.slow_read_delay(),
+            self.store.delay(),
+            self.task.late_write_delay(),
+        ];
         let timeout = delays.into_iter().flatten().min();
         if timeout == Some(Duration::ZERO) {
             return self.signals.finish();
@@ -366,7 +371,10 @@ impl TaskProcess {
                 self.store.read_file((job, self.task.tenant_of_job(job)), read, folder, self.data.roots())?
             }
             TaskOutput::LinkPart(id, name, part) => self.store.link(id, name, part)?,
-            TaskOutput::ReadPart(id, part) => self.store.read(id, part)?,
+            TaskOutput::ReadPart(id, part) => {
+                let _charging = self.task.charging_reader(id);
+                self.store.read(id, part)?
+            }
         }
         Ok(())
     }

@@ -199,6 +199,11 @@ impl Stalls {
         self.committed = Some((step, now));
     }
 
+    /// Takes back what has been charged to this call alone.
+    pub fn forgive(&mut self, call: CallId) {
+        self.entries.retain(|entry| entry.scope != Scope::Only(call));
+    }
+
     /// Adds another account. `convert` gives one of its times on this one's clock.
     pub fn add(&mut self, other: &Self, convert: impl Fn(Duration) -> Duration) {
         for entry in &other.entries {

@@ -96,6 +96,7 @@ class Upload:
 
     def __init__(self, connection: Connection) -> None:
         self._connection, self._id = connection, secrets.randbits(64)
+        self._failed: set[str] = set()
 
     def __enter__(self) -> Upload:
         return self
@@ -140,15 +141,29 @@ class Upload:
         return grouped
 
     def _routes(self, addresses: list[str]) -> list[Route]:
-        """One for each piece in flight: to the agents that answer, or else to the leader."""
+        """One for each piece in flight: to the agents that answer, or else to the leader.
+
+        An agent that has failed a piece is passed over until all have. It alone may be cut from the store.
+        """
         native = self._connection.native
+        if self._failed.issuperset(addresses):
+            self._failed.clear()
+        addresses = [it for it in addresses if it not in self._failed]
 
         def connect(address: str) -> Route | None:
             link = native.upload_link(address, self._id)
             if not link.connect():
                 return None
+
+            def send(rows: range | np.ndarray, values: np.ndarray) -> Part:
+                try:
+                    return link.send(rows, values)
+                except Unavailable:
+                    self._failed.add(address)
+                    raise
+
             # On a thin link a new connection would wait behind the pieces.
-            return Route(link.send, lambda: link.has_moved() or connect(address) is not None)
+            return Route(send, lambda: link.has_moved() or connect(address) is not None)
 
         with concurrent.futures.ThreadPoolExecutor(PIECES_IN_FLIGHT) as pool:
             routes = pool.map(connect, itertools.islice(itertools.cycle(addresses), PIECES_IN_FLIGHT))

@@ -18,8 +18,10 @@ use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::client::Checkpoint;
 use stepwise_protocol::{Part, StoreIdentity};
 
+use self::clean::Successors;
+use self::identity_file::IdentityFile;
 pub use self::put_back::PutBack;
-use crate::identity::Shown;
+use crate::identity::{self, Shown};
 use crate::{Result, Store, StoreError, manifests};
 
 /// How many files of a backup are copied at once.
@@ -328,7 +330,26 @@ impl Backup {
     /// Reads every file that a manifest names, and says what is wrong. Nothing is written.
     pub async fn check(&self) -> Result<Findings> {
         self.require(&self.findings, false)?;
-        self.copy_files(None, &mut Copied::new()).await
+        let mut findings = self.copy_files(None, &mut Copied::new()).await?;
+        findings.flaws.extend(self.flaw_of_identity().await?);
+        Ok(findings)
+    }
+
+    /// Rule: a backup's `identity` is believed only if its other files bear that out. It is the one file that changes, so a mirror may
+    /// keep an old one.
+    async fn flaw_of_identity(&self) -> Result<Option<String>> {
+        let (store, place) = (self.source.in_life(None), self.source.place(identity::NAME));
+        let later = Successors::find(&IdentityFile::read(&store).await?, self.identity.store).await?.used;
+        Ok(match later {
+            Some(later) => Some(format!(
+                "{place} names a life that has been replaced, and a cluster has written in the later one. If that file was not \
+                 copied afresh, write '{later}' there"
+            )),
+            None => self
+                .fences
+                .is_empty()
+                .then(|| format!("{place} names a life that has no fence, so its files are missing")),
+        })
     }
 
     fn require(&self, findings: &Findings, must_be_whole: bool) -> Result<()> {

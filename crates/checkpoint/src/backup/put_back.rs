@@ -99,7 +99,10 @@ impl Backup {
         self.begin_life(file, successors, &target).await?;
         let is_store_itself = self.source.in_life(Some(life)).get(REPLACED).await?.is_some();
         if !is_store_itself {
-            let findings = self.copy_last(&target, &mut copied, must_be_whole).await?;
+            let flaws = Vec::from_iter(self.flaw_of_identity().await?);
+            self.require(&Findings { flaws: flaws.clone(), ..Findings::default() }, must_be_whole)?;
+            let mut findings = self.copy_last(&target, &mut copied, must_be_whole).await?;
+            findings.flaws.extend(flaws);
             self.finish_life(file, &target, &findings, &copied, must_be_whole).await?;
             return Ok(findings);
         }

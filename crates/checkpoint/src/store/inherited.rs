@@ -101,7 +101,9 @@ impl Store {
     async fn size_of(&self, name: &str) -> Result<Option<u64>> {
         let path = self.file(name)?;
         let size = match &self.backend {
-            Backend::Folder(folder) => self.holding(folder, move |held| held.size_of(path.as_ref())).await,
+            Backend::Folder(folder) => {
+                self.holding(folder, name, move |held| held.size_of(path.as_ref())).await
+            }
             Backend::Bucket(bucket) => bucket.describe(&path).await.map(|found| found.map(|it| it.size)),
         };
         size.map_err(|error| self.unavailable(name, error))

@@ -59,7 +59,9 @@ impl Store {
         parse(&format!("{prefix}*"))?;
         let owned = prefix.to_string();
         let pages = match &self.backend {
-            Backend::Folder(folder) => self.holding(folder, move |held| Ok(vec![held.list(&owned)?])).await,
+            Backend::Folder(folder) => {
+                self.holding(folder, prefix, move |held| Ok(vec![held.list(&owned)?])).await
+            }
             Backend::Bucket(bucket) => bucket.list(prefix).await,
         };
         pages.map_err(|error| self.by_real_names().unavailable(prefix, error))
@@ -70,7 +72,7 @@ impl Store {
         parse(&format!("{folder}*"))?;
         let owned = folder.to_string();
         let names = match &self.backend {
-            Backend::Folder(root) => self.holding(root, move |held| held.list_folders(&owned)).await,
+            Backend::Folder(root) => self.holding(root, folder, move |held| held.list_folders(&owned)).await,
             Backend::Bucket(bucket) => bucket.list_folders(folder).await,
         };
         let mut names = names.map_err(|error| self.unavailable(folder, error))?;

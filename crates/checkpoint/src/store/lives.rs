@@ -76,7 +76,7 @@ impl Store {
             }
             (Some(old), Backend::Folder(folder)) => {
                 let (old, new) = (old.to_vec(), new.to_vec());
-                self.holding(folder, move |held| held.swap(identity::NAME, &old, &new)).await
+                self.holding(folder, identity::NAME, move |held| held.swap(identity::NAME, &old, &new)).await
             }
             (Some(old), Backend::Bucket(bucket)) => bucket.swap(&self.file(identity::NAME)?, old, new).await,
         };

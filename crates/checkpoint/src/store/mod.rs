@@ -18,12 +18,13 @@ use object_store::path::Path;
 use stepwise_protocol::store_identity::file_of;
 use stepwise_protocol::{LifeId, StoreIdentity};
 use stepwise_tensor::Tensor;
+use stepwise_tensor::account::Account;
 use url::Url;
 
 use crate::bucket::Bucket;
 use crate::error::Away;
 use crate::folder::{Folder, Held};
-use crate::object::{Created, Fetched, Mode};
+use crate::object::{Created, Fetched, Mode, Room};
 use crate::pacing::WriteRate;
 use crate::{Result, StoreError, identity};
 
@@ -44,6 +45,7 @@ pub struct Store {
     identity: Option<StoreIdentity>,
     proved_at: Arc<Mutex<Option<Instant>>>,
     write_rate: Option<WriteRate>,
+    room: Room,
 }
 
 #[derive(Clone)]
@@ -83,6 +85,7 @@ impl Store {
             identity: None,
             proved_at: Arc::default(),
             write_rate: None,
+            room: Room::Memory,
         })
     }
 
@@ -92,9 +95,16 @@ impl Store {
         Self { write_rate: bytes_a_second.map(WriteRate), ..self.clone() }
     }
 
+    /// The same store, for a reader that has no memory to spare. Each part is read into a [spilled](Tensor::spilled) tensor, which
+    /// counts against the `payer`.
+    #[must_use]
+    pub fn spilling(&self, payer: Option<Arc<dyn Account>>) -> Self {
+        Self { room: Room::Disk(payer), ..self.clone() }
+    }
+
     pub(crate) async fn make_root(&self) -> Result<()> {
         let Backend::Folder(folder) = &self.backend else { return Ok(()) };
-        blocking(folder, Folder::make_root).await.map_err(|error| self.unavailable("", error))
+        blocking(folder, "", Folder::make_root).await.map_err(|error| self.unavailable("", error))
     }
 
     pub(crate) fn is_bucket(&self) -> bool {
@@ -115,7 +125,7 @@ impl Store {
                     let body = body.as_ref().map_or(&[][..], Tensor::bytes);
                     folder.hold(identity)?.put(path.as_ref(), &head, body, mode)
                 };
-                blocking(folder, put).await
+                blocking(folder, name, put).await
             }
             Backend::Bucket(bucket) if matches!(mode, Mode::IfAbsent) => bucket.create(&path, head).await,
             Backend::Bucket(bucket) => bucket.put(&path, head, body, mode, self.write_rate).await,
@@ -136,18 +146,21 @@ impl Store {
 
     async fn fetch_file(&self, name: &str, sizes: RangeInclusive<u64>) -> Result<(Fetched, Result<()>)> {
         let (path, is_identity) = (self.file(name)?, name == identity::NAME);
+        let room = if is_identity { Room::Memory } else { self.room.clone() };
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
                 let fetch = move |held: &Held| {
                     let proof = || if is_identity { Ok(()) } else { held.require_identity() };
-                    match held.fetch(path.as_ref(), sizes) {
+                    match held.fetch(path.as_ref(), sizes, &room) {
                         Ok(fetched) => Ok((fetched, proof())),
                         Err(error) => proof().and(Err(error)),
                     }
                 };
-                self.holding(folder, fetch).await
+                self.holding(folder, name, fetch).await
             }
-            Backend::Bucket(bucket) => bucket.fetch(&path, sizes).await.map(|fetched| (fetched, Ok(()))),
+            Backend::Bucket(bucket) => {
+                bucket.fetch(&path, sizes, &room).await.map(|fetched| (fetched, Ok(())))
+            }
         };
         let (fetched, proof) = outcome.map_err(|error| self.unavailable(name, error))?;
         Ok((fetched, proof.map_err(|error| self.unavailable(name, error))))
@@ -156,10 +169,11 @@ impl Store {
     async fn holding<T: Send + 'static>(
         &self,
         folder: &Arc<Folder>,
+        name: &str,
         work: impl FnOnce(&Held) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let identity = self.identity;
-        blocking(folder, move |folder| work(&folder.hold(identity)?)).await
+        blocking(folder, name, move |folder| work(&folder.hold(identity)?)).await
     }
 
     /// Rule: every request names a file of this life, except for the one that says which life counts.
@@ -204,8 +218,11 @@ fn parse(name: &str) -> Result<Path> {
 
 async fn blocking<T: Send + 'static>(
     folder: &Arc<Folder>,
+    name: &str,
     work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     let own = folder.clone();
-    folder.watchdog.run(move || work(&own)).await
+    // The second segment is a workspace's folder or its stem. What belongs to none counts as one more.
+    let workspace = name.split_once('/').and_then(|(_, rest)| rest.split_once('/'));
+    folder.watchdog.run(workspace.unwrap_or_default().0, move || work(&own)).await
 }

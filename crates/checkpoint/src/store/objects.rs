@@ -99,7 +99,9 @@ impl Store {
     pub(super) async fn delete_file(&self, name: &str) -> Result<()> {
         let path = self.file(name)?;
         let outcome = match &self.backend {
-            Backend::Folder(folder) => self.holding(folder, move |held| held.delete(path.as_ref())).await,
+            Backend::Folder(folder) => {
+                self.holding(folder, name, move |held| held.delete(path.as_ref())).await
+            }
             Backend::Bucket(bucket) => bucket.delete(&path).await,
         };
         outcome.map_err(|error| self.unavailable(name, error))

@@ -36,7 +36,7 @@ impl Store {
             let (from, to) = (layer.file(&part.path)?, to.clone());
             let outcome = match &self.backend {
                 Backend::Folder(folder) => {
-                    self.holding(folder, move |held| held.link(from.as_ref(), to.as_ref())).await
+                    self.holding(folder, name, move |held| held.link(from.as_ref(), to.as_ref())).await
                 }
                 Backend::Bucket(bucket) => bucket.copy(&from, &to).await,
             };
@@ -80,23 +80,6 @@ impl Store {
         }
     }
 
-    /// Asks for a part's first byte and its last, which takes no memory. It shows only whether the store answers for that part.
-    pub async fn try_part(&self, part: &Part) -> Result<()> {
-        self.in_either_layer(&part.path, |layer| async move { layer.try_file(part).await }).await
-    }
-
-    async fn try_file(&self, part: &Part) -> Result<()> {
-        let (path, offsets) = (self.file(&part.path)?, [0, part.bytes.saturating_sub(1)]);
-        let outcome = match &self.backend {
-            Backend::Folder(folder) => {
-                let own = folder.clone();
-                folder.tries.run(move || own.hold(None)?.try_bytes(path.as_ref(), offsets)).await
-            }
-            Backend::Bucket(bucket) => bucket.try_bytes(&path, offsets).await,
-        };
-        outcome.map_err(|error| self.unavailable(&part.path, error))
-    }
-
     /// These ranges of a part's bytes, one after another.
     pub(crate) async fn read_ranges(&self, name: &str, ranges: Vec<Range<u64>>) -> Result<Vec<u8>> {
         let ranges = &ranges;
@@ -107,7 +90,7 @@ impl Store {
         let path = self.file(name)?;
         let outcome = match &self.backend {
             Backend::Folder(folder) => {
-                self.holding(folder, move |held| held.read_ranges(path.as_ref(), &ranges)).await
+                self.holding(folder, name, move |held| held.read_ranges(path.as_ref(), &ranges)).await
             }
             Backend::Bucket(bucket) => bucket.read_ranges(&path, &ranges).await,
         };

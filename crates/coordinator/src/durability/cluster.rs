@@ -14,6 +14,7 @@ use stepwise_protocol::{ChangeCount, Epoch, StepKey, StoreIdentity, WorkspaceId}
 use super::StoreResult;
 use super::allowances::AllowanceWriter;
 use super::fence::regression::note_regression;
+use super::fence::resign;
 use super::findings::distrust_log;
 use super::garbage::tombstones::Tombstones;
 use super::reconcile::audit;
@@ -162,9 +163,17 @@ impl ClusterDurability {
             littered,
             tombstones,
             copied_stems,
+            copies,
         } = gaps;
         if let Some(lacks) = regression {
             return note_regression(cx, Regression { lacks, is_hidden: false });
+        }
+        if copies
+            .iter()
+            .any(|name| self.recovery.listed().get(&name.stem).is_none_or(|it| !it.contains(name)))
+        {
+            tracing::warn!("a workspace has been copied to the store, and will be taken in");
+            return resign(cx);
         }
         self.tombstones.note_listed(tombstones, copied_stems);
         if lacks_allowances || lacks_manifest || !revived.is_empty() {

@@ -96,6 +96,10 @@ impl Publisher {
         self.answered_at
     }
 
+    pub fn confirmed_at(&self) -> Option<Duration> {
+        self.inspector.confirmed_at()
+    }
+
     pub fn long_history_at(&self) -> Option<Duration> {
         self.long_history_at
     }
@@ -174,6 +178,9 @@ impl Publisher {
 
     pub fn on_answer(&mut self, cx: &mut Context, call: StoreCallId, answer: &StoreResult) {
         self.collector.on_answer(cx, call, answer);
+        if self.inspector.awaits(call) {
+            cx.gate.note_answer(self.id, answer.is_ok(), cx.now);
+        }
         if let Some(Republish { missing_records }) =
             self.inspector.on_answer(cx, &mut self.collector, call, answer)
         {
@@ -200,6 +207,7 @@ impl Publisher {
             }
             _ => return,
         };
+        cx.gate.note_answer(self.id, progress != Progress::Failed, cx.now);
         self.answered_at = (progress != Progress::Failed).then_some(cx.now);
         match (progress, self.writing.take_if(|_| progress != Progress::Pending)) {
             (_, None) => {}

@@ -161,6 +161,16 @@ impl WorkspaceDurability {
         cx.gate.callers(&Awaited::Workspace(self.id)).chain(cx.gate.callers(&Awaited::Inspection(self.id)))
     }
 
+    /// When a save was last confirmed, which shows that the store can take one.
+    pub fn confirmed_at(&self) -> Option<Duration> {
+        self.publisher.confirmed_at()
+    }
+
+    /// Those who wait for a save to be confirmed.
+    pub fn save_callers<'a>(&self, cx: &'a Context) -> impl Iterator<Item = Caller> + use<'a> {
+        cx.gate.saves(self.id).map(|(caller, _)| caller)
+    }
+
     /// Begins a named run if it is new, and says whether the store knows of it. Until then, a lost log or an old disk
     /// would take the run's next session for a new one's, and not tell it what was lost.
     pub fn enrol_run(&mut self, cx: &mut Context, open: &Open) -> bool {

@@ -137,6 +137,11 @@ impl Snapshots {
         self.saves.callers()
     }
 
+    /// When a scrub last got further.
+    pub fn scrubbed_at(&self) -> Option<Duration> {
+        self.scrubber.read_at
+    }
+
     pub fn scrub_callers(&self) -> impl Iterator<Item = Caller> {
         self.scrubber.callers()
     }

@@ -1,17 +1,21 @@
 //! Saves unasked while the shards can still replace what the store lacks.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_ledger::catalog::{Entry, SavedState, SavedVariable};
+use stepwise_ledger::catalog::{Digest, Entry, SavedState, SavedVariable};
+use stepwise_ledger::change::Edit;
 use stepwise_ledger::layers::Layers;
 use stepwise_ledger::saving::{Cut, Repair};
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
-use stepwise_protocol::{Ticket, VariableId};
+use stepwise_protocol::{Ticket, VariableId, WorkspaceId};
 
 use super::Snapshots;
+use super::keeps::repaired_by;
 use super::save_queue::{Purpose, Save};
 use super::store_watch::StoreWatch;
 use crate::context::Context;
+use crate::durability::WorkspaceDurability;
 use crate::shards::Shards;
 
 /// How long the last checkpoint stays damaged before the leader saves unasked, if the store has not lost anything.
@@ -119,4 +123,44 @@ pub(super) fn keep_dropped_variables(
             .entry(id)
             .or_insert_with(|| SavedVariable { layers: Layers::default(), ..saved.clone() });
     }
+}
+
+/// The digest that a save has from the `damaged` checkpoint which it repairs, if it has the very same variables.
+pub(super) fn inherited_digest(
+    cx: &Context,
+    id: WorkspaceId,
+    damaged: &SavedState,
+    written: &SavedState,
+) -> Option<Digest> {
+    let is_same = damaged.variables.len() == written.variables.len();
+    (is_same && cx.ledger.log_version() >= 12).then(|| damaged.digest(&cx.metadata(id).folder))
+}
+
+/// If a save repairs a named checkpoint and has more variables, records the repair alone, and gives the save as it builds on that.
+///
+/// Rule: a name never gains a variable, or a delta from it would leave out one that its export lacks.
+pub(super) fn record_repair_apart(
+    cx: &mut Context,
+    id: WorkspaceId,
+    durability: &mut WorkspaceDurability,
+    written: Arc<SavedState>,
+) -> Arc<SavedState> {
+    let metadata = cx.metadata(id);
+    let damaged = repaired_by(cx, id, &written).filter(|it| it.variables.len() < written.variables.len());
+    let Some(damaged) = damaged else { return written };
+    let handover = metadata.keeps.handover(damaged.serial, written.serial);
+    if handover.is_empty() {
+        return written;
+    }
+    let (mut repair, mut rest) = (metadata.without_first_values(&written), (*written).clone());
+    repair.variables.retain(|variable, _| damaged.variables.contains_key(variable));
+    (repair.is_interim, repair.names) = (true, Default::default());
+    repair.inherited_digest = inherited_digest(cx, id, damaged, &repair);
+    let repaired = rest.variables.iter_mut().filter(|(variable, _)| repair.variables.contains_key(variable));
+    repaired.for_each(|(_, saved)| saved.layers = Layers::default());
+    cx.edit(id, Edit::Saved { state: Arc::new(repair), keep: usize::MAX });
+    handover.into_iter().for_each(|edit| cx.edit(id, Edit::Keep { edit, newest: usize::MAX }));
+    durability.note_garbage();
+    cx.edit(id, Edit::Serial);
+    Arc::new(SavedState { serial: cx.metadata(id).serial, ..rest })
 }

@@ -22,7 +22,7 @@ use super::repairs::keep_dropped_variables;
 use super::save_orders::{self, Demand, Orders};
 use super::save_queue::{Listing, Purpose, Save, SharedCheck, Stage};
 use super::store_watch::StoreWatch;
-use super::{Snapshots, keeps, save_checks};
+use super::{Snapshots, keeps, repairs, save_checks};
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
 use crate::outbox::Caller;
@@ -440,6 +440,7 @@ impl Snapshots {
         written: Arc<SavedState>,
         placed: Option<PlacedSave>,
     ) -> Checkpoint {
+        let written = repairs::record_repair_apart(cx, self.id, durability, written);
         // Saving nothing new must not push older checkpoints out. But a client is given the base only if that will stay as long as a new
         // checkpoint would, and after a restore it may be the oldest.
         let (metadata, name) = (cx.metadata(self.id), placed.as_ref().and_then(PlacedSave::name));
@@ -465,8 +466,7 @@ impl Snapshots {
             let mut state = metadata.without_first_values(&written);
             if let Some(damaged) = keeps::repaired_by(cx, self.id, &written) {
                 handover = metadata.keeps.handover(damaged.serial, written.serial);
-                state.inherited_digest =
-                    (cx.ledger.log_version() >= 12).then(|| damaged.digest(&metadata.folder));
+                state.inherited_digest = repairs::inherited_digest(cx, self.id, damaged, &written);
             }
             // Rule: a save that nobody is told of retires nothing that anybody was. Nor does one that is about to be named push any out.
             let keep = match name {

@@ -55,6 +55,8 @@ pub(super) struct Scrubber {
     damaged: Vec<(VariableId, Part, ChoreError)>,
     intact: Vec<String>,
     recorded_at: Duration,
+    /// When a file was last read back.
+    pub read_at: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -83,7 +85,16 @@ struct Pass {
 impl Scrubber {
     pub fn new(workspace: WorkspaceId, now: Duration) -> Self {
         let (pass, callers, damaged, intact) = Default::default();
-        Self { workspace, pass, callers, due_at: now + SHORTEST_PAUSE, damaged, intact, recorded_at: now }
+        Self {
+            workspace,
+            pass,
+            callers,
+            due_at: now + SHORTEST_PAUSE,
+            damaged,
+            intact,
+            recorded_at: now,
+            read_at: None,
+        }
     }
 
     /// The task of each read that a client is waiting for. Other reads are too slow to count as using the store.
@@ -173,6 +184,7 @@ impl Scrubber {
             }
         }
         pass.store.note_success(bytes, cx.now);
+        self.read_at = Some(cx.now);
     }
 
     /// Gives the path of the file of history that was read, if it is missing or damaged.
@@ -187,6 +199,7 @@ impl Scrubber {
         match outcome {
             Ok(StoreOutput::Got(bytes)) => {
                 pass.store.note_success(bytes.as_ref().map_or(0, Vec::len) as u64, now);
+                self.read_at = Some(now);
                 bytes.is_none_or(|bytes| verify_history(&bytes).is_err()).then_some(path)
             }
             Ok(StoreOutput::Unreadable(_)) => Some(path),

@@ -108,6 +108,37 @@ fn a_drop_that_is_made_again_in_a_backup_spares_its_namesake_in_the_real_store()
 }
 
 #[test]
+fn a_whole_log_is_not_given_up_for_a_backup_of_another_lineage() {
+    for is_by_hand in [false, true] {
+        let (mut world, _) = resting();
+        let oldest = world.store.clone();
+        world.elect();
+        save_step(&mut world, "theirs");
+        let diverged = world.store.clone();
+        world.put_back(oldest);
+        lose_log_and_agents(&mut world);
+        let mut client = save_step(&mut world, "ours");
+        let (cluster, own) = (world.ledger.cluster, world.store.clone());
+        if is_by_hand {
+            world.store = diverged;
+            world.store.insert("identity".into(), own["identity"].clone());
+        } else {
+            world.put_back(diverged);
+        }
+        world.pass(seconds(10));
+        world.elect();
+        world.pass(seconds(10));
+        assert_eq!(world.ledger.cluster, cluster, "the log and its shards have been given up");
+        assert!(world.ledger.is_fenced_out || world.ledger.lives.regression().is_some());
+        world.put_back(own);
+        world.pass(seconds(10));
+        world.reconnect(&mut client);
+        world.call(&mut client, Request::Save).unwrap();
+        assert_eq!(world.history(&mut client), ["a", "ours"]);
+    }
+}
+
+#[test]
 fn a_memo_that_comes_late_drops_nothing_that_was_saved_since_the_backup_came_back() {
     // In the first two cases a new workspace gets the very folder of the dropped one.
     for (is_in_backup, elections) in [(false, 0), (false, 2), (true, 0), (true, 2)] {

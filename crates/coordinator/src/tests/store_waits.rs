@@ -5,6 +5,7 @@ use std::time::Duration;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CallId, Checkpoint, CompiledId, Error, Reply, Request, SaveProgress, Work};
 use stepwise_protocol::control::{ChoreError, Report};
+use stepwise_protocol::deadline::{Cause, Scope};
 use stepwise_protocol::timing::STEADY;
 use stepwise_tensor::Tensor;
 
@@ -242,5 +243,33 @@ fn a_step_outwaits_a_manifest_that_is_slow_and_not_one_that_is_silent_or_endless
             matches!(outcome, Err(Error::Unavailable(_))) && waited < seconds(bound),
             "{outcome:?} {waited:?}"
         );
+    }
+}
+
+#[test]
+fn a_small_workspaces_scrub_lasts_for_as_long_as_its_files_come() {
+    for files_come in [true, false] {
+        let (mut world, mut client) = busy();
+        for round in 0..14 {
+            world.run(&mut client, &format!("step {round}")).unwrap();
+            world.call(&mut client, Request::Save).unwrap();
+        }
+        world.holds_call = |call| matches!(call, StoreCall::Get(path) if path.contains("/history/"));
+        let (began, call) = (world.now, world.send(&mut client, Request::Scrub));
+        let mut charged = Duration::ZERO;
+        while world.now - began < seconds(200) && !world.held_calls.is_empty() {
+            world.pass(seconds(5));
+            let progress = world.progress(&mut client);
+            let own = progress.stalls.times(Scope::Only(call), &[Cause::Store]);
+            charged = charged.max(own.map(|time| time.end - time.start).sum());
+            if files_come {
+                let held = world.held_calls.remove(0);
+                let answer = world.perform_unheard(held);
+                world.input(answer);
+            }
+        }
+        assert!(world.now - began >= seconds(30));
+        assert_eq!(charged < seconds(11), files_come, "{charged:?}");
+        assert_eq!(matches!(world.reply(&client, call), Some(Ok(Reply::Scrubbed(_)))), files_come);
     }
 }

@@ -32,7 +32,10 @@ impl Listing {
 impl Workspace {
     /// Answers a listing, or has it wait for its source for as long as a warm start would.
     pub(super) fn list_checkpoint(&mut self, cx: &mut Context, mut listing: Listing) {
-        match checkpoint_contents(cx, &listing.address, self.steps.user_of(listing.session)) {
+        let sought = cx.seek_source(&listing.address.workspace).map_err(Error::Unavailable);
+        match sought
+            .and_then(|()| checkpoint_contents(cx, &listing.address, self.steps.user_of(listing.session)))
+        {
             Ok(contents) => {
                 cx.charge_work(self.id, contents.variables.len());
                 cx.out.reply(listing.caller, Ok(Reply::Contents(contents)));

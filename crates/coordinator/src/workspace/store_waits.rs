@@ -37,6 +37,8 @@ pub(super) struct StoreWaits {
     /// When each connection last had a wait that was not brief. That is remembered for a while, so that a pause between two
     /// is not taken for steady work.
     delayed_at: BTreeMap<ConnectionId, Duration>,
+    /// When a save or a scrub of each connection's last made headway, for as long as it counts as delayed.
+    advanced_at: BTreeMap<ConnectionId, Duration>,
     /// When some rows last went to the store or came from it, and when a request last failed.
     moved_at: Option<Duration>,
     failed_at: Option<Duration>,
@@ -109,7 +111,10 @@ impl Workspace {
         }
         let bytes = self.store_work_bytes(cx);
         let age = self.store_waits.progress_age(bytes, self.steps.is_reading_upload(), cx.now);
-        Work::Store(age.into_iter().chain(self.store_waits.history_age(connection, cx.now)).min())
+        let advanced = self.store_waits.advanced_at.get(&connection).map(|&at| cx.now - at);
+        Work::Store(
+            [age, advanced, self.store_waits.history_age(connection, cx.now)].into_iter().flatten().min(),
+        )
     }
 
     /// A connection's calls that wait for the store, if all its others are behind a step that is running and does not.
@@ -152,7 +157,26 @@ impl Workspace {
         self.store_waits.note_waits(callers.map(wait_of).chain(held), cx.now);
         self.store_waits.history_moved_at =
             self.durability.callers(cx).filter_map(|(caller, at)| Some((wait_of(caller), at?))).collect();
+        self.renew_waits(cx);
         self.charge_store_waits(cx);
+    }
+
+    /// Rule: headway of the work that a call waits for always counts, however small the workspace is. A save's is the confirmation of
+    /// one ahead of it, and a scrub's is each of its files.
+    fn renew_waits(&mut self, cx: &Context) {
+        let StoreWaits { waits, delayed_at, advanced_at, .. } = &mut self.store_waits;
+        advanced_at.retain(|connection, _| delayed_at.contains_key(connection));
+        let saves = self.snapshots.save_callers().chain(self.durability.save_callers(cx));
+        let saves = saves.filter_map(|caller| Some((caller, self.durability.confirmed_at()?)));
+        let scrubs =
+            self.snapshots.scrub_callers().filter_map(|it| Some((it, self.snapshots.scrubbed_at()?)));
+        for (caller, at) in saves.chain(scrubs) {
+            if let Some(since) = waits.get_mut(&wait_of(caller)).filter(|since| **since < at) {
+                *since = at;
+                advanced_at.insert(caller.connection, at);
+                self.accounts.store_stalls_of(caller.connection).forgive(caller.call);
+            }
+        }
     }
 
     /// A wait that cannot be getting anywhere is a stall. So is the start of any long one, which passed for ordinary work.

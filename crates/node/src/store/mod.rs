@@ -16,14 +16,14 @@ use std::time::{Duration, Instant};
 use stepwise_checkpoint::Store;
 use stepwise_data::{HeaderCache, HeaderRoom, TensorRows};
 use stepwise_protocol::control::{ChoreError, StoreShare};
-use stepwise_protocol::{Part, Piece, StoreIdentity, without_file_names};
+use stepwise_protocol::{Part, Piece, StoreIdentity};
 use stepwise_worker::PartId;
 use tokio::runtime::Runtime;
 
 use self::reads::Read;
 use self::writes::Write;
-use super::intake::Intake;
-use super::store_shares::{SHARE_POLL, StoreShares, folder_of};
+use super::intake::{Intake, Turn};
+use super::store_shares::{SHARE_POLL, StoreShares};
 
 type Niceness = i32;
 /// Steps come before saves. But they are waiting for loads, which must not starve on a busy machine.
@@ -38,8 +38,8 @@ const LEAST_READING_BYTES: u64 = 32 << 20;
 /// The large parts that are being written take no more than this many times as much: once for saves, and once for imports.
 const WRITING_ALLOWANCES: u64 = 2;
 
-/// How often a part that waits behind other workspaces' is looked at again, in case those are overdue.
-const OVERDUE_POLL: Duration = Duration::from_millis(250);
+/// How often a part that waits behind other workspaces' is looked at again, in case it has waited too long.
+const TURN_POLL: Duration = Duration::from_millis(250);
 
 pub(super) enum Outcome {
     Written(PartId, Result<Part, ChoreError>),
@@ -47,20 +47,16 @@ pub(super) enum Outcome {
     FileRead(u64, Result<TensorRows, ChoreError>),
 }
 
-/// With its request's folder and when it began, if it had waited for its turn in an [`Intake`].
-type Timed = (Option<(String, Instant)>, Outcome);
-
-/// A try's folder, when it began, and how it ended.
-type Tried = (String, Instant, Result<(), ChoreError>);
+/// With its request's turn, if it had waited for one in an [`Intake`].
+type Ended = (Option<Turn>, Outcome);
 
 pub(super) struct StoreThreads {
     location: String,
     identity: Option<StoreIdentity>,
     store: Option<Arc<Store>>,
     runtimes: BTreeMap<Niceness, Runtime>,
-    outcomes: (mpsc::Sender<Timed>, mpsc::Receiver<Timed>),
-    tries: (mpsc::Sender<Tried>, mpsc::Receiver<Tried>),
-    /// The chores bound this, and so both channels.
+    outcomes: (mpsc::Sender<Ended>, mpsc::Receiver<Ended>),
+    /// The chores bound this, and so the channel.
     outstanding: usize,
     intake: Intake<Read>,
     /// The reads that have begun.
@@ -68,8 +64,6 @@ pub(super) struct StoreThreads {
     /// Who waits for each part of an upload. Thousands of small shards may all want the same, and it is read once for them.
     upload_readers: HashMap<Part, Vec<PartId>>,
     large_writes: Intake<Write>,
-    /// The large writes that have begun, and their sizes.
-    writing: Vec<(PartId, u64)>,
     /// The writes that went at once, with their users and sizes.
     small_writes: Vec<(PartId, Option<u32>, u64)>,
     /// What one user's may take. Any more wait among the large ones.
@@ -99,13 +93,11 @@ impl StoreThreads {
             store: None,
             runtimes,
             outcomes: mpsc::channel(),
-            tries: mpsc::channel(),
             outstanding: 0,
-            intake: Intake::with_tries(reading_bytes),
+            intake: Intake::new(reading_bytes),
             reading,
             upload_readers,
             large_writes: Intake::new(WRITING_ALLOWANCES * reading_bytes),
-            writing: Vec::new(),
             small_writes: Vec::new(),
             most_small_bytes: reading_bytes,
             write_rate: None,
@@ -142,13 +134,13 @@ impl StoreThreads {
     /// How soon [`Self::resume`] must be called, if it must.
     pub(super) fn delay(&self) -> Option<Duration> {
         let has_waiting = self.intake.has_waiting() || self.large_writes.has_waiting();
-        let may_pass = self.intake.may_be_passed() || self.large_writes.may_be_passed();
+        let has_idle_waiter = self.intake.has_idle_waiter() || self.large_writes.has_idle_waiter();
         (has_waiting && self.shared_until.is_some())
             .then_some(SHARE_POLL)
-            .or(may_pass.then_some(OVERDUE_POLL))
+            .or(has_idle_waiter.then_some(TURN_POLL))
     }
 
-    /// Begins the requests that have waited long enough for their shares, or behind overdue ones.
+    /// Begins the requests that have waited long enough for their shares, or for their turns.
     pub(super) fn resume(&mut self) -> io::Result<()> {
         if self.shared_until.is_none() && self.delay().is_none() {
             return Ok(());
@@ -165,26 +157,23 @@ impl StoreThreads {
 
     /// Call it until there is none, since the waker does not wake for them all.
     pub(super) fn take_outcome(&mut self) -> io::Result<Option<Outcome>> {
-        self.take_tries()?;
         if let Some(outcome) = self.settled.pop_front() {
             return Ok(Some(outcome));
         }
-        let Some((admitted, outcome)) = self.is_awaited().then(|| self.outcomes.1.try_recv().ok()).flatten()
+        let Some((turn, outcome)) = self.is_awaited().then(|| self.outcomes.1.try_recv().ok()).flatten()
         else {
             return Ok(None);
         };
         self.outstanding -= 1;
-        admitted.iter().for_each(|(folder, began)| self.shares.note_ended(folder, *began, Instant::now()));
-        match (admitted, &outcome) {
+        turn.iter().for_each(|turn| self.shares.note_ended(&turn.folder, turn.began, Instant::now()));
+        match (turn, &outcome) {
             (None, Outcome::Written(id, _)) => self.small_writes.retain(|(other, ..)| other != id),
             (None, _) | (_, Outcome::FileRead(..)) => {}
-            (Some((folder, began)), Outcome::Read(id, piece)) => {
-                self.read_ended(&folder, began, id, piece)?;
+            (Some(turn), Outcome::Read(id, piece)) => {
+                self.read_ended(&turn, id, piece)?;
                 return Ok(self.settled.pop_front());
             }
-            (Some((folder, began)), Outcome::Written(id, part)) => {
-                self.write_ended(&folder, began, id, part)?
-            }
+            (Some(turn), Outcome::Written(_, part)) => self.write_ended(&turn, part)?,
         }
         Ok(Some(outcome))
     }
@@ -208,24 +197,19 @@ impl StoreThreads {
     fn spawn(
         &mut self,
         niceness: Niceness,
-        admitted: Option<String>,
+        turn: Option<Turn>,
         request: impl Future<Output = Outcome> + Send + 'static,
     ) -> io::Result<()> {
         let (outcomes, waker) = (self.outcomes.0.clone(), self.waker.clone());
-        admitted.iter().for_each(|folder| self.shares.note_begun(folder.clone()));
+        turn.iter().for_each(|turn| self.shares.note_begun(turn.folder.clone()));
         self.runtime(niceness)?.spawn(async move {
             // It fails only when the process is on its way out.
-            let _ = outcomes.send((admitted.map(|folder| (folder, Instant::now())), request.await));
+            let _ = outcomes.send((turn, request.await));
             waker.wake();
         });
         self.outstanding += 1;
         Ok(())
     }
-}
-
-/// What the request for `path` is told when it fails along with one of `folder`. The names of files tell of steps and rows.
-fn shared_failure(folder: &str, why: &str, path: &str) -> ChoreError {
-    ChoreError::Store(if folder_of(path) == folder { why.into() } else { without_file_names(why) })
 }
 
 fn start_runtime(niceness: Niceness) -> io::Result<Runtime> {

@@ -2,7 +2,6 @@ use stepwise_protocol::Rows;
 use stepwise_tensor::Tensor;
 
 use super::*;
-use crate::intake::Request;
 
 fn next_outcome(threads: &mut StoreThreads) -> Outcome {
     loop {
@@ -28,14 +27,15 @@ fn the_writes_of_chores_that_were_given_up_take_only_so_much_memory() {
     let later = Instant::now() + Duration::from_secs(3600);
     for _ in 0..20 {
         threads.large_writes.push(write(0, 0), later);
-        let quick = threads.large_writes.admit(later, |_| true).unwrap();
-        threads.large_writes.ended("ada", quick.bytes(), later, later);
+        let (_, quick) = threads.large_writes.admit(later, |_| true).unwrap();
+        threads.large_writes.ended(&quick, later);
     }
     for job in 1..=10 {
         let tenant_of = |id| matches!(id, PartId::Job { job: other, .. } if other == job).then_some(0);
         (0..4).for_each(|position| threads.write(write(job, position), tenant_of).unwrap());
     }
-    let waiting = threads.large_writes.give_up("ada", later, later);
+    let (turn, _) = threads.outcomes.1.recv().unwrap();
+    let waiting = threads.large_writes.give_up(&turn.unwrap(), later);
     assert_eq!(threads.outstanding, 4);
     assert_eq!(Vec::from_iter(waiting.iter().map(|it| it.0)), [0, 1, 2, 3].map(|at| write(10, at).0));
 }
@@ -64,25 +64,17 @@ fn a_users_small_writes_and_their_ids_take_only_so_much_memory() {
 }
 
 #[test]
-fn a_read_that_fails_with_a_silent_one_names_no_file_of_another_workspace() {
-    let (mut threads, began) =
-        (StoreThreads::new(Waker::noop().clone(), 0), Instant::now() - Duration::from_secs(12));
-    let read = |job, path: &str| {
-        (PartId::Job { job, position: 0 }, Part { path: path.into(), span: 0..1, bytes: 1, checksum: 0 })
-    };
-    let silent = read(0, "workspaces/ada/parts/1-77/0-123456");
-    [silent.clone(), read(1, "workspaces/bob/parts/1")]
-        .into_iter()
-        .for_each(|it| threads.intake.push(it, began));
-    threads.reading.extend(threads.intake.admit(began, |_| true));
-    let failure = |file| ChoreError::Store(format!("workspaces/ada/parts/{file} does not answer"));
-    let outcome = Outcome::Read(silent.0, Err(failure("1-77/0-123456")));
-    threads.outcomes.0.send((Some((silent.folder().into(), began)), outcome)).unwrap();
-    threads.outstanding += 1;
-    threads.shares.note_begun(silent.folder().into());
-    for file in ["1-77/0-123456", "*"] {
-        assert!(matches!(next_outcome(&mut threads), Outcome::Read(_, Err(error)) if error == failure(file)));
+fn silent_writes_hold_up_no_other_workspaces_until_they_take_all_the_memory() {
+    let (mut writes, start) = (Intake::<Write>::new(5 * 8), Instant::now());
+    let piece = Piece { rows: Rows::Range(0..1), values: Tensor::scalar(1i64) };
+    for job in 0..8 {
+        writes.push((PartId::Job { job, position: 0 }, format!("w/{job}/1"), piece.clone()), start);
     }
+    let now = start + Duration::from_secs(2);
+    let begun = Vec::from_iter(std::iter::from_fn(|| writes.admit(now, |_| true)));
+    assert_eq!(begun.len(), 6);
+    writes.ended(&begun[0].1, now);
+    assert!(writes.give_up(&begun[0].1, now).is_empty() && writes.admit(now, |_| true).is_some());
 }
 
 #[test]
@@ -100,7 +92,7 @@ fn a_part_is_read_beside_those_of_four_workspaces_that_are_silent() {
         let path = format!("workspaces/{job}/part");
         std::fs::create_dir(folder.path().join(&path).parent().unwrap()).unwrap();
         rustix::fs::mkfifoat(rustix::fs::CWD, folder.path().join(&path), rustix::fs::Mode::RWXU).unwrap();
-        threads.read(id(job), Part { path, ..sound.clone() }).unwrap();
+        threads.read(id(job), Part { path, bytes: LEAST_READING_BYTES, ..sound.clone() }).unwrap();
     }
     threads.read(id(5), sound).unwrap();
     let outcome = loop {

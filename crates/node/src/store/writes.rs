@@ -7,8 +7,8 @@ use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::{Part, Piece, Rows};
 use stepwise_worker::PartId;
 
-use super::{Outcome, READING, StoreThreads, WRITING, shared_failure};
-use crate::intake::Request;
+use super::{Outcome, READING, StoreThreads, WRITING};
+use crate::intake::{Request, Turn};
 
 /// Writes of fewer values are no load on the store or the link, and go at once unless their user's have piled up.
 const LARGE_BYTES: usize = 1 << 20;
@@ -16,6 +16,8 @@ const LARGE_BYTES: usize = 1 << 20;
 pub(super) type Write = (PartId, String, Piece);
 
 impl Request for Write {
+    const CAN_SPILL: bool = false;
+
     fn path(&self) -> &str {
         &self.1
     }
@@ -23,7 +25,8 @@ impl Request for Write {
     /// Its ids are held twice, since the file's head has a copy.
     fn bytes(&self) -> u64 {
         let id_bytes = if let Rows::Listed(ids) = &self.2.rows { ids.bytes().len() } else { 0 };
-        (self.2.values.bytes().len() + 2 * id_bytes) as u64
+        let value_bytes = if self.2.values.is_spilled() { 0 } else { self.2.values.bytes().len() };
+        (value_bytes + 2 * id_bytes) as u64
     }
 }
 
@@ -47,18 +50,17 @@ impl StoreThreads {
 
     pub(super) fn begin_large_writes(&mut self) -> io::Result<()> {
         let now = Instant::now();
-        while let Some(write) = self.large_writes.admit(now, |folder| self.shares.admits(folder, now)) {
-            let folder = write.folder().into();
-            self.writing.push((write.0, write.bytes()));
-            self.begin_write(write, Some(folder))?;
+        while let Some((write, turn)) = self.large_writes.admit(now, |folder| self.shares.admits(folder, now))
+        {
+            self.begin_write(write, Some(turn))?;
         }
         Ok(())
     }
 
-    fn begin_write(&mut self, (id, name, piece): Write, admitted: Option<String>) -> io::Result<()> {
+    fn begin_write(&mut self, (id, name, piece): Write, turn: Option<Turn>) -> io::Result<()> {
         let store = self.store().map(|store| store.paced(self.write_rate));
         let write = async move { Ok(store?.write_part(&name, &piece).await?) };
-        self.spawn(WRITING, admitted, async move { Outcome::Written(id, write.await) })
+        self.spawn(WRITING, turn, async move { Outcome::Written(id, write.await) })
     }
 
     pub(crate) fn link(&mut self, id: PartId, name: String, part: Part) -> io::Result<()> {
@@ -67,20 +69,11 @@ impl StoreThreads {
         self.spawn(READING, None, async move { Outcome::Written(id, link.await) })
     }
 
-    pub(super) fn write_ended(
-        &mut self,
-        folder: &str,
-        began: Instant,
-        id: &PartId,
-        part: &Result<Part, ChoreError>,
-    ) -> io::Result<()> {
-        let position = self.writing.iter().position(|(other, _)| other == id).expect("it had begun");
-        let (_, bytes) = self.writing.swap_remove(position);
-        self.large_writes.ended(folder, bytes, began, Instant::now());
-        if let Err(ChoreError::Store(why)) = part {
-            let refuse = |(id, name, _): Write| Outcome::Written(id, Err(shared_failure(folder, why, &name)));
-            let failed = self.large_writes.give_up(folder, began, Instant::now());
-            self.settled.extend(failed.into_iter().map(refuse));
+    pub(super) fn write_ended(&mut self, turn: &Turn, part: &Result<Part, ChoreError>) -> io::Result<()> {
+        self.large_writes.ended(turn, Instant::now());
+        if matches!(part, Err(ChoreError::Store(_))) {
+            let failed = self.large_writes.give_up(turn, Instant::now()).into_iter();
+            self.settled.extend(failed.map(|(id, ..)| Outcome::Written(id, part.clone())));
         }
         self.begin_large_writes()
     }

@@ -47,6 +47,11 @@ impl Executor {
         Some((run.tenant.id, run.holder.as_ref().map(Holder::charging_steps)))
     }
 
+    /// Charges the thread's new tensors to a user, who need have no step here.
+    pub fn charging_user(&self, tenant: u32) -> Option<Charging> {
+        Some(self.memory.as_ref()?.holder_of(tenant).charging_steps())
+    }
+
     /// Charges the thread's new tensors to the writes of the step that asked for a batch.
     pub fn charging_writes_of(&self, id: BatchId) -> Option<Charging> {
         Some(self.runs.get(id.run_id)?.holder.as_ref()?.charging_writes(&[]))

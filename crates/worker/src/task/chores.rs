@@ -1,8 +1,9 @@
 //! The queue of a task's chores. They go in slices between steps, on the same thread, so shards need no lock.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Poll;
+use std::time::Duration;
 
 use stepwise_data::TensorRows;
 use stepwise_protocol::client::Priority;
@@ -19,7 +20,7 @@ use super::import::Import;
 use super::load::Load;
 use super::save::{Save, SaveBudget, SpareBuffers};
 use crate::FromTask;
-use crate::executor::Shards;
+use crate::executor::{Executor, Shards};
 
 /// How much of a shard one slice of a chore copies: about a tenth of a millisecond's worth.
 pub(super) const SLICE_BYTES: usize = 256 << 10;
@@ -32,6 +33,10 @@ const SMALL_SAVES_BYTES: usize = 4 << 20;
 const SAVE_BUFFERS_SHARE: usize = 8;
 /// The memory that saves may use for buffers, however small the task is.
 const LEAST_SAVE_BUFFER_BYTES: usize = 32 << 20;
+/// A save that has waited this long behind other workspaces' on its task goes ahead, with its buffers on disk.
+const LONGEST_WAIT_FOR_BUFFERS: Duration = Duration::from_secs(4);
+/// How often a task looks again at the saves that have waited that long, and are behind their own workspaces'.
+const SAVES_REVIEW: Duration = Duration::from_millis(100);
 /// This many users may each copy a first value on a task, whatever the buffers take. So one user's slow file holds up nobody else.
 const IMPORTING_USERS: usize = 2;
 /// Any user may copy a first value whose buffers take no more than this, and keeps nobody out by that.
@@ -70,6 +75,8 @@ pub enum PartId {
         chore: ChoreId,
         /// How many leaders the task had lost when it was given the chore.
         resets: u64,
+        /// The user whose checkpoint it is.
+        tenant: u32,
     },
 }
 
@@ -104,6 +111,8 @@ struct Job {
     priority: Priority,
     shard: (WorkspaceId, ShardId),
     version: Version,
+    /// When it is next asked whether it has waited too long, if it is a save that has not begun.
+    review_at: Duration,
     work: Work,
 }
 
@@ -114,6 +123,10 @@ impl Job {
 
     fn is_save(&self) -> bool {
         matches!(self.work, Work::Save(_))
+    }
+
+    fn is_waiting_save(&self) -> bool {
+        self.is_wanted() && matches!(&self.work, Work::Save(save) if !save.has_begun())
     }
 
     /// What its buffers take, if it is a save that has begun.
@@ -146,7 +159,7 @@ impl Job {
     fn shares_failure_of(&self, failed: &Self, importing: &Importing) -> bool {
         let failed_file = failed.import().filter(|import| !import.has_begun()).and_then(Import::file);
         match &self.work {
-            Work::Save(save) => !save.has_begun() && failed_file.is_none(),
+            Work::Save(save) => !save.has_begun() && failed_file.is_none() && self.shard.0 == failed.shard.0,
             Work::Import(import) => {
                 let needs_it = failed_file.is_none() || import.file() == failed_file;
                 failed.import().is_some() && self.waits_for_import_of(failed.tenant, importing) && needs_it
@@ -280,6 +293,7 @@ impl Chores {
         &mut self,
         order: ChoreOrder,
         room: usize,
+        now: Duration,
         shards: &mut Shards,
         outputs: &mut Vec<TaskOutput>,
     ) {
@@ -294,7 +308,7 @@ impl Chores {
                 unreachable!("it needs no queue")
             }
             Chore::Verify(part) => {
-                let request = PartId::Verification { chore: id, resets: self.resets };
+                let request = PartId::Verification { chore: id, resets: self.resets, tenant };
                 return outputs.push(TaskOutput::Bulk(Box::new(TaskOutput::ReadPart(request, part))));
             }
             Chore::CancelSave => return self.drop_saves(|(owner, _)| owner == workspace),
@@ -355,6 +369,7 @@ impl Chores {
                     priority,
                     shard: key,
                     version,
+                    review_at: now + LONGEST_WAIT_FOR_BUFFERS,
                     work,
                 };
                 let last_kept_ahead = self.jobs.iter().rposition(|other| {
@@ -520,7 +535,7 @@ impl Chores {
         outputs: &mut Vec<TaskOutput>,
     ) {
         match id {
-            PartId::Verification { chore, resets } if resets == self.resets => {
+            PartId::Verification { chore, resets, .. } if resets == self.resets => {
                 answer(&[chore], &outcome.map(|_| ChoreOutput::Verified), outputs)
             }
             PartId::Verification { .. } | PartId::Upload { .. } | PartId::Repeat { .. } => {}
@@ -569,14 +584,19 @@ impl Chores {
     }
 
     fn first_ready(&self) -> Option<usize> {
+        self.readiness().position(|is_ready| is_ready)
+    }
+
+    /// Whether each job in turn has a slice to do.
+    fn readiness(&self) -> impl Iterator<Item = bool> {
         // For each user, the saves so far and the size of their pieces.
         let mut ahead = BTreeMap::<u32, (usize, usize)>::new();
         let begun = || self.jobs.iter().filter(|job| job.is_wanted() && job.buffer_bytes() > 0);
-        let buffers = LazyCell::new(|| {
+        let buffers = LazyCell::new(move || {
             (begun().map(Job::buffer_bytes).sum::<usize>(), begun().map(|job| job.priority).max())
         });
         let importing = LazyCell::new(|| self.importing());
-        self.jobs.iter().position(|job| match &job.work {
+        self.jobs.iter().map(move |job| match &job.work {
             _ if !job.is_wanted() => false,
             Work::Load(load, _) => load.is_ready(),
             Work::Import(import) if import.has_begun() => import.is_ready(),
@@ -594,6 +614,30 @@ impl Chores {
                 save.is_ready() && (save.has_begun() || has_turn && has_room())
             }
         })
+    }
+
+    /// When [`Self::begin_overdue_saves`] may next have something to do.
+    pub(super) fn next_review(&self) -> Option<Duration> {
+        self.jobs.iter().filter(|job| job.is_waiting_save()).map(|job| job.review_at).min()
+    }
+
+    /// Other workspaces' writes may never end, so no workspace waits long for the turn or the memory that they hold.
+    pub(super) fn begin_overdue_saves(&mut self, now: Duration, shards: &Shards, executor: &Executor) {
+        let saves =
+            self.jobs.iter().zip(self.readiness()).filter(|(job, _)| job.is_wanted() && job.is_save());
+        let going = saves.filter(|&(job, is_ready)| is_ready || !job.is_waiting_save());
+        let mut saving: BTreeSet<_> = going.map(|(job, _)| job.shard.0).collect();
+        for job in
+            self.jobs.iter_mut().filter(|job| job.is_waiting_save() && job.review_at <= now + SAVES_REVIEW)
+        {
+            job.review_at = now + SAVES_REVIEW;
+            if let (Work::Save(save), Some(shard)) = (&mut job.work, shards.get(&job.shard))
+                && saving.insert(job.shard.0)
+            {
+                let _charging = executor.charging_user(job.tenant);
+                save.begin_spilled(shard.value());
+            }
+        }
     }
 
     fn importing(&self) -> Importing {

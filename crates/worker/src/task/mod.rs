@@ -242,16 +242,22 @@ impl Task {
         }
     }
 
-    /// How soon [`Self::repeat_late_writes`] may have something to do.
-    pub fn repeat_delay(&self) -> Option<Duration> {
-        self.late_writes.next_due().map(|due| due.saturating_sub(self.now()))
+    /// How soon [`Self::pass_late_writes`] may have something to do.
+    pub fn late_write_delay(&self) -> Option<Duration> {
+        self.late_writes
+            .next_due()
+            .into_iter()
+            .chain(self.chores.next_review())
+            .min()
+            .map(|due| due.saturating_sub(self.now()))
     }
 
-    /// Writes again those parts of small saves that the store is late with.
-    pub fn repeat_late_writes(&mut self) {
-        if self.repeat_delay() != Some(Duration::ZERO) {
+    /// Writes again those parts of small saves that the store is late with, and begins the saves that wait behind others' late writes.
+    pub fn pass_late_writes(&mut self) {
+        if self.late_write_delay() != Some(Duration::ZERO) {
             return;
         }
+        self.chores.begin_overdue_saves(self.now(), &self.shards, &self.executor);
         self.late_writes.keep_only(|id| self.chores.is_for_small_save(id));
         let repeats = self.late_writes.repeat(self.now(), |first| {
             self.repeats += 1;
@@ -284,6 +290,17 @@ impl Task {
             PartId::Job { job, .. } | PartId::Repeat { job, .. } => self.tenant_of_job(job).is_some(),
             PartId::Upload { read, .. } => self.uploads.has(read),
             PartId::Verification { .. } => true,
+        }
+    }
+
+    /// Charges the thread's new tensors to the user whom a [`TaskOutput::ReadPart`] is for.
+    pub fn charging_reader(&self, id: PartId) -> Option<Charging> {
+        match id {
+            PartId::Job { job, .. } | PartId::Repeat { job, .. } => {
+                self.executor.charging_user(self.tenant_of_job(job)?)
+            }
+            PartId::Upload { read, .. } => self.executor.charging_steps_of(self.uploads.batch_of(read)?)?.1,
+            PartId::Verification { tenant, .. } => self.executor.charging_user(tenant),
         }
     }
 
@@ -433,7 +450,7 @@ impl Task {
                     thresholds,
                 ));
             }
-            _ => self.chores.begin(order, room, &mut self.shards, &mut self.outputs),
+            _ => self.chores.begin(order, room, self.now(), &mut self.shards, &mut self.outputs),
         }
         if may_preload || self.preloaded_bytes > 0 {
             self.preloaded_bytes = self.chores.preloaded_bytes();

@@ -47,7 +47,9 @@ impl SpareBuffers {
     }
 
     fn keep(&mut self, buffers: Vec<Tensor>) {
-        if let Some(bytes @ LEAST_PIECE_BYTES..) = buffers.first().map(|buffer| buffer.bytes().len()) {
+        if let Some(bytes @ LEAST_PIECE_BYTES..) =
+            buffers.first().filter(|it| !it.is_spilled()).map(|it| it.bytes().len())
+        {
             self.buffers = buffers;
             self.buffers.truncate(self.most_bytes / bytes);
         }
@@ -94,6 +96,8 @@ pub(super) struct Save {
     /// What the leader has yet to hear.
     error: Option<ChoreError>,
     has_news: bool,
+    /// Whether its buffers are on disk.
+    is_spilled: bool,
 }
 
 impl Save {
@@ -128,6 +132,7 @@ impl Save {
             failed,
             error,
             has_news: true,
+            is_spilled: false,
         })
     }
 
@@ -146,7 +151,18 @@ impl Save {
 
     /// The memory that its buffers take, once it has begun.
     pub(super) fn buffer_bytes(&self) -> usize {
-        self.buffer_count * self.piece_bytes()
+        if self.is_spilled { 0 } else { self.buffer_count * self.piece_bytes() }
+    }
+
+    /// Begins with its buffers on disk, if that has room.
+    pub(super) fn begin_spilled(&mut self, like: &Tensor) {
+        let shape = [&[self.piece_rows], like.row_shape()].concat();
+        if let Ok(buffers) =
+            (0..self.buffer_count.max(1)).map(|_| Tensor::spilled(like.dtype(), &shape)).collect()
+        {
+            (self.buffers, self.is_spilled) = (buffers, true);
+            self.filling = self.buffers.pop();
+        }
     }
 
     /// Whether it holds any memory yet.

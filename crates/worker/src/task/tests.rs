@@ -525,18 +525,29 @@ fn a_first_value_that_is_copied_beyond_the_allowance_writes_fewer_parts_at_once(
 }
 
 #[test]
-fn a_failure_that_saves_share_names_no_file_of_another_workspace() {
-    let mut task = Task::default().isolating_users(64 << 20, Box::new(drop));
-    assert!((1..=4).all(|tenant| !begin_save(&mut task, tenant, Priority::Normal).is_empty()));
-    assert!(begin_save(&mut task, 5, Priority::Normal).is_empty());
-    let failure = |file| ChoreError::Store(format!("workspaces/w/parts/{file} is locked"));
-    task.part_written(PartId::Job { job: 1, position: 0 }, Err(failure("1-77/0-123456")));
-    (0..4).for_each(|_| task.advance_chores());
-    let errors = task.outputs().into_iter().filter_map(|output| match output {
-        TaskOutput::Agent(FromTask::Chore(_, outcome)) => outcome.err(),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(errors), [failure("1-77/0-123456"), failure("*")]);
+fn saves_whose_writes_are_silent_neither_fail_another_workspaces_nor_hold_it_up_for_long() {
+    for (tenants, fails) in
+        [&[1, 1][..], &[1, 2, 3, 4, 5]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let task = Task::default().with_clock(|| SECONDS.get() * 1_000_000_000);
+        let mut task = task.isolating_users(64 << 20, Box::new(drop));
+        SECONDS.set(0);
+        for (count, &tenant) in (1..).zip(tenants) {
+            assert_eq!(begin_save(&mut task, tenant, Priority::Normal).is_empty(), count == tenants.len());
+        }
+        let failure = fails.then(|| ChoreError::Store("workspaces/w/parts/1-77/0-123456 is locked".into()));
+        failure.iter().for_each(|it| task.part_written(PartId::Job { job: 1, position: 0 }, Err(it.clone())));
+        assert_eq!(task.late_write_delay(), Some(Duration::from_secs(4)));
+        let (mut errors, mut are_spilled) = (Vec::new(), Vec::new());
+        for output in [1, 4].into_iter().flat_map(|second| work_at(&mut task, second)) {
+            match output {
+                TaskOutput::Agent(FromTask::Chore(_, Err(error))) => errors.push(error),
+                TaskOutput::WritePart(_, _, piece) => are_spilled.push(piece.values.is_spilled()),
+                _ => {}
+            }
+        }
+        assert_eq!((errors, are_spilled), (Vec::from_iter(failure), vec![!fails; 2]));
+    }
 }
 
 #[test]
@@ -563,7 +574,7 @@ thread_local! {
 /// Works until it must wait, at this second. Gives what it then wants done.
 fn work_at(task: &mut Task, second: i64) -> Vec<TaskOutput> {
     SECONDS.set(second);
-    task.repeat_late_writes();
+    task.pass_late_writes();
     while task.has_chores() {
         task.advance_chores();
     }
@@ -596,7 +607,7 @@ fn only_write(outputs: Vec<TaskOutput>) -> (PartId, String, Piece) {
 fn a_small_save_does_not_wait_for_a_part_that_straggles() {
     let mut task = saving(ROWS);
     let (first, name, piece) = only_write(work_at(&mut task, 0));
-    assert_eq!((work_at(&mut task, 1), task.repeat_delay()), (Vec::new(), Some(Duration::from_secs(1))));
+    assert_eq!((work_at(&mut task, 1), task.late_write_delay()), (Vec::new(), Some(Duration::from_secs(1))));
     let [second, third] = [2, 4].map(|second| only_write(work_at(&mut task, second)));
     assert_eq!((&third.1, &third.2), (&name, &piece));
     task.part_written(second.0, Err(ChoreError::Store("only the first try's failure counts".into())));
@@ -608,7 +619,7 @@ fn a_small_save_does_not_wait_for_a_part_that_straggles() {
         "{outputs:?}"
     );
     task.part_written(first, Ok(part));
-    assert_eq!((work_at(&mut task, 60), task.repeat_delay()), (Vec::new(), None));
+    assert_eq!((work_at(&mut task, 60), task.late_write_delay()), (Vec::new(), None));
 }
 
 #[test]
@@ -619,7 +630,7 @@ fn neither_a_large_part_nor_one_of_a_cancelled_save_is_written_again() {
         if is_cancelled {
             give(&mut task, (WORKSPACE, 0, Priority::Normal), ChoreId(2), Chore::CancelSave);
         }
-        assert_eq!((work_at(&mut task, 10), task.repeat_delay()), (Vec::new(), None));
+        assert_eq!((work_at(&mut task, 10), task.late_write_delay()), (Vec::new(), None));
     }
 }
 

@@ -96,6 +96,10 @@ impl UploadReads {
         Some((gather.id, Err(error)))
     }
 
+    pub(super) fn batch_of(&self, read: u64) -> Option<BatchId> {
+        self.reads.get(&read).map(|gather| gather.id)
+    }
+
     pub(super) fn has(&self, read: u64) -> bool {
         self.reads.contains_key(&read)
     }

@@ -35,8 +35,8 @@ impl Context {
     }
 }
 
-const TRIED_OUT: &str =
-    ". If that only tried out the backup which was put back, put back one that no other cluster has opened";
+const TRIED_OUT: &str = ". If that only tried out the backup which was put back, put back one that no other cluster has opened. \
+     To have what this one holds instead, start the masters on empty folders";
 const GONE_BACK: &str = "it has gone back to an earlier state, as when a backup is copied over it, and is left untouched. \
      Run `stepwise store put-back BACKUP --store STORE`, where BACKUP may be the store itself, or else bring the real store back";
 

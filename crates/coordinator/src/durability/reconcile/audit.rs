@@ -2,7 +2,7 @@
 //!
 //! The leader does so every few seconds, and for each save, so that no save is acknowledged by a store that has forgotten a revocation or a drop.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::Ledger;
@@ -34,6 +34,15 @@ pub struct Audit {
     failure: Option<String>,
     /// What the next listing takes as [`Expected::littered_stems`].
     littered_stems: BTreeSet<String>,
+    /// The workspaces that are wanted as sources, and that the log lacks.
+    sought: BTreeMap<String, Search>,
+}
+
+#[derive(Debug)]
+enum Search {
+    /// It waits for the listing with this number, or a later one.
+    Awaits(u64),
+    Ended(Duration),
 }
 
 #[derive(Debug)]
@@ -65,6 +74,21 @@ impl Audit {
 }
 
 impl Context {
+    /// Passes if a workspace is in the log, or once a listing since it was first sought has found no copy of it to take in.
+    pub fn seek_source(&mut self, workspace: &str) -> Result<(), String> {
+        self.ledger.check_recovered(workspace)?;
+        if self.ledger.workspace_named(workspace).is_some() || self.fence.token().is_none() {
+            return Ok(());
+        }
+        let (audit, now) = (&mut self.audit, self.now);
+        audit.sought.retain(|_, search| !matches!(search, Search::Ended(at) if now - *at >= STORE_RETRY));
+        let search = audit.sought.entry(workspace.into()).or_insert(Search::Awaits(audit.begun + 1));
+        let has_ended = matches!(search, Search::Ended(_)) && !self.is_resigning;
+        has_ended.then_some(()).ok_or_else(|| {
+            format!("the checkpoint store has yet to say whether it has the workspace '{workspace}'")
+        })
+    }
+
     /// Whether that listing or a later one has found every revocation and drop in the store. A leader that has been fenced
     /// out cannot mend it, and acknowledges nothing anyway.
     pub fn has_passed_audit(&self, number: u64) -> bool {
@@ -76,7 +100,9 @@ impl Context {
 pub(in crate::durability) fn advance(cx: &mut Context) {
     let audit = &cx.audit;
     let is_wanted = audit.wanted > audit.begun && !cx.has_passed_audit(audit.wanted);
-    let is_due = audit.listings.is_empty() && cx.now >= audit.due_at;
+    let is_sought =
+        audit.sought.values().any(|it| matches!(*it, Search::Awaits(number) if number > audit.begun));
+    let is_due = audit.listings.is_empty() && (is_sought || cx.now >= audit.due_at);
     if (is_wanted || is_due) && cx.fence.token().is_some() {
         begin_listing(cx);
     }
@@ -102,6 +128,11 @@ pub(in crate::durability) fn on_answer(
     cx.audit.due_at = cx.now + STORE_RETRY;
     cx.audit.failure = answer.as_ref().err().cloned();
     let Ok(StoreOutput::Listed(paths)) = answer else { return None };
+    for search in
+        cx.audit.sought.values_mut().filter(|it| matches!(**it, Search::Awaits(first) if first <= number))
+    {
+        *search = Search::Ended(cx.now);
+    }
     let gaps = find_gaps(&cx.ledger, &expected, paths);
     let mut past_drops = cx.ledger.past_drops.iter();
     let is_dropping = past_drops.any(|(folder, _)| cx.ledger.dropped.get(folder) == Some(&None));

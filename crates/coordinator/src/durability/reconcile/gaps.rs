@@ -55,6 +55,8 @@ pub(in crate::durability) struct Gaps {
     pub tombstones: usize,
     /// Those that a compaction must spare, though the log does not know them.
     pub copied_stems: Vec<String>,
+    /// The manifests that `stepwise store copy` has brought under names that the log does not have.
+    pub copies: Vec<ManifestName>,
 }
 
 /// Compares the `paths` of the manifests with what was `expected` before they were listed.
@@ -86,6 +88,9 @@ pub(in crate::durability) fn find_gaps(ledger: &Ledger, expected: &Expected, pat
     let undone = revived.iter().filter(|(_, tombstone)| compacted < Some(*tombstone));
     let undone = undone.map(|(folder, tombstone)| (stem_of_folder(folder), *tombstone, true));
     let lost = lacking.chain(undone).find(|&(_, serial, _)| ledger.lives.must_have(serial));
+    let is_untaken = |name: &ManifestName| {
+        marks.is_new_copy(name) && ledger.folders().all(|folder| stem_of_folder(folder) != name.stem)
+    };
     Gaps {
         littered: expected
             .littered_stems
@@ -100,6 +105,7 @@ pub(in crate::durability) fn find_gaps(ledger: &Ledger, expected: &Expected, pat
         revived: revived.into_iter().map(|(folder, _)| folder.clone()).collect(),
         tombstones: count_tombstones(ledger, &names),
         copied_stems: copied_stems(ledger, &newest),
+        copies: newest.values().filter(|name| is_untaken(name)).map(|&name| name.clone()).collect(),
     }
 }
 

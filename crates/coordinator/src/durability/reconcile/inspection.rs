@@ -49,6 +49,7 @@ pub(in crate::durability) struct Inspector {
     retry_at: Duration,
     /// How many reads of a backup's manifest have failed in a row.
     failed_reads: u32,
+    confirmed_at: Option<Duration>,
 }
 
 /// A manifest that is to be inspected once it counts.
@@ -103,7 +104,16 @@ enum Stage {
 impl Inspector {
     pub fn new(id: WorkspaceId) -> Self {
         let (proven, inspection, waiting, head_start, retry_at, failed_reads) = Default::default();
-        Self { id, proven, inspection, waiting, head_start, retry_at, failed_reads }
+        Self { id, proven, inspection, waiting, head_start, retry_at, failed_reads, confirmed_at: None }
+    }
+
+    /// When a save was last confirmed.
+    pub fn confirmed_at(&self) -> Option<Duration> {
+        self.confirmed_at
+    }
+
+    pub fn awaits(&self, call: StoreCallId) -> bool {
+        self.inspection.as_ref().is_some_and(|(.., awaited)| *awaited == call)
     }
 
     pub fn is_proven(&self) -> bool {
@@ -336,7 +346,7 @@ impl Inspector {
     }
 
     /// Answers the saves that this manifest was to confirm, given what it lacks.
-    fn answer_saves(&self, cx: &mut Context, manifest: Serial, flaw: Option<&str>) {
+    fn answer_saves(&mut self, cx: &mut Context, manifest: Serial, flaw: Option<&str>) {
         for (caller, reply) in cx.gate.take_inspected(self.id, manifest) {
             let WorkspaceState { metadata, saving, .. } = cx.state(self.id);
             let is_own =
@@ -344,6 +354,7 @@ impl Inspector {
             let damaged = metadata.checkpoints.iter().find(is_own).and_then(|state| saving.damage_in(state));
             let flaw = flaw.or(damaged.map(|part| part.reason.as_str()));
             let outcome = flaw.map_or(Ok(reply), |flaw| Err(Error::SaveUnfinished(flaw.into())));
+            self.confirmed_at = self.confirmed_at.max(outcome.is_ok().then_some(cx.now));
             cx.out.reply(caller, outcome);
         }
     }

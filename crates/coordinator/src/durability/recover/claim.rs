@@ -80,16 +80,20 @@ impl Claim {
                 yield_store(cx);
                 return Some(Outcome::GivenUp);
             }
+            // A whole log that has held a token in this life has had another fence there.
+            Stage::Judge(head)
+                if cx.ledger.lives.has_had(cx.ledger.lineage.last)
+                    && head.lineage.has_diverged_from(&cx.ledger.lineage)
+                    && has_saves_of_its_own(&cx.ledger) =>
+            {
+                return self.leave_untouched(cx, fence_path(cx.ledger.lineage.last));
+            }
             // Rule: a log is believed only in a store that is its own past or future.
             Stage::Judge(head) if !head.agrees_with(&cx.ledger.lineage) => {
                 leave_lineage(cx);
                 return Some(Outcome::GivenUp);
             }
-            Stage::Judge(Head { lacks: Some(path), .. }) => {
-                note_regression(cx, Regression { lacks: path.clone(), is_hidden: false });
-                (self.stage, self.retry_at) = (Stage::ListFences, cx.now + STORE_RETRY);
-                return None;
-            }
+            Stage::Judge(Head { lacks: Some(path), .. }) => return self.leave_untouched(cx, path.clone()),
             Stage::Judge(head) => {
                 if cx.ledger.lives.regression().is_some() {
                     tracing::warn!("the checkpoint store has all that it had again");
@@ -112,6 +116,13 @@ impl Claim {
             Stage::Held(lineage) => return Some(Outcome::Held(lineage.clone())),
         };
         self.call = Some(cx.store(None, call));
+        None
+    }
+
+    /// Follows a store that has gone back and `lacks` this file, and looks again later.
+    fn leave_untouched(&mut self, cx: &mut Context, lacks: String) -> Option<Outcome> {
+        note_regression(cx, Regression { lacks, is_hidden: false });
+        (self.stage, self.retry_at) = (Stage::ListFences, cx.now + STORE_RETRY);
         None
     }
 
@@ -182,9 +193,21 @@ fn find_lack(ledger: &Ledger, head: &Head, paths: &[String]) -> Option<String> {
 }
 
 /// Gives up a log that the store has parted from. The next coordinator recovers from the store.
+///
+/// Rule: a whole log that has made saves is never given up for a backup, since its shards may be their only copy. It waits for another.
 pub(super) fn leave_lineage(cx: &mut Context) {
+    if cx.ledger.lives.has_only_followed() && has_saves_of_its_own(&cx.ledger) {
+        return yield_store(cx);
+    }
     cx.record(Change::Diverged);
     distrust_log(cx, "another lineage in the store");
+}
+
+/// Whether the log is whole, and keeps a checkpoint that it has made itself.
+fn has_saves_of_its_own(ledger: &Ledger) -> bool {
+    let mut checkpoints = ledger.workspaces.values().flat_map(|state| &state.metadata.checkpoints);
+    let log_of = |token| ledger.lineage.holder_of(token).map(|holder| holder.log);
+    ledger.claimed.is_some() && checkpoints.any(|state| log_of(state.serial.token) == ledger.log)
 }
 
 /// Whether the store's highest fence shows that another cluster has taken it from this one.

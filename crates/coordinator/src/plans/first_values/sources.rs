@@ -28,9 +28,11 @@ pub(super) fn check_source(cx: &Context, variable: &Variable, users: &[Option<St
 }
 
 /// Passes unless a variable starts from a workspace that may be about to be taken in from the store.
-pub(super) fn await_source(cx: &Context, variable: &Variable) -> Result<(), Wait> {
+pub(super) fn await_source(cx: &mut Context, variable: &Variable) -> Result<(), Wait> {
     let Some(ImportSource::Checkpoint { workspace, .. }) = source_of(variable) else { return Ok(()) };
-    check_known(cx, workspace).map_err(|why| Wait::Trouble(cx.now, why))
+    check_known(cx, workspace)
+        .and_then(|()| cx.seek_source(workspace))
+        .map_err(|why| Wait::Trouble(cx.now, why))
 }
 
 pub(super) fn check_known(cx: &Context, workspace: &str) -> Result<(), String> {

@@ -130,6 +130,10 @@ impl Memory {
         holder.clone()
     }
 
+    pub fn holder_of(&self, tenant: u32) -> Arc<Holder> {
+        self.budget.holder(tenant)
+    }
+
     pub fn owner_of(&self, workspace: WorkspaceId) -> Option<&Arc<Holder>> {
         self.owners.get(&workspace)
     }

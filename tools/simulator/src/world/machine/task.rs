@@ -119,7 +119,7 @@ impl TaskProcess {
         let was_overdue = self.is_overdue();
         if self.is_running() {
             self.beat();
-            if self.task.repeat_delay() == Some(Duration::ZERO) {
+            if self.task.late_write_delay() == Some(Duration::ZERO) {
                 self.wake(env);
             }
         } else {
@@ -189,7 +189,7 @@ impl TaskProcess {
                 _ => self.fruitless.push(self.turn.clone()),
             }
         }
-        self.task.repeat_late_writes();
+        self.task.pass_late_writes();
         self.threads.advance(env);
         if self.task.is_ready() {
             self.task.advance();

@@ -16,6 +16,9 @@ use stepwise_protocol::{ChangeCount, WorkspaceId};
 use crate::io::{ConnectionId, Effect};
 use crate::outbox::{Caller, Outbox};
 
+/// A save waits for two manifests and their inspections at most. If they take more requests than this, they are going in circles.
+const MOST_ANSWERS: usize = 40;
+
 /// The replies that are held back.
 #[derive(Debug, Default)]
 pub struct Gate {
@@ -46,6 +49,9 @@ struct Unstored {
     history_moved_at: Option<Duration>,
     /// Whether it has outwaited a failed write. No history then renews its patience, since each try could hang afresh.
     has_met_failure: bool,
+    /// If it is a save's, when the store last answered a request that it waits for, and how many of those there have been.
+    answered_at: Option<Duration>,
+    answers: usize,
 }
 
 /// A reply that may tell of anything up to `change_count`.
@@ -68,9 +74,14 @@ impl Gate {
 
     /// The ids of the checkpoints that a workspace's clients are about to be told of.
     pub fn unanswered_checkpoints(&self, id: WorkspaceId) -> impl Iterator<Item = &str> {
+        self.saves(id).map(|(_, checkpoint)| checkpoint)
+    }
+
+    /// The same, each with who is to be told.
+    pub(in crate::durability) fn saves(&self, id: WorkspaceId) -> impl Iterator<Item = (Caller, &str)> {
         let held = [Awaited::Workspace(id), Awaited::Inspection(id)].map(|it| self.for_store.get(&it));
         held.into_iter().flatten().flatten().filter_map(|held| match &held.reply {
-            Reply::Saved(checkpoint) => Some(checkpoint.id.as_str()),
+            Reply::Saved(checkpoint) => Some((held.caller, checkpoint.id.as_str())),
             _ => None,
         })
     }
@@ -80,6 +91,22 @@ impl Gate {
         let held = self.for_store.get_mut(&Awaited::Workspace(id)).into_iter().flatten();
         for held in held.filter(|held| !held.has_met_failure) {
             held.history_moved_at = held.history_moved_at.max(Some(at));
+        }
+    }
+
+    /// Notes how the store has answered a request for a workspace's manifest or its inspection.
+    ///
+    /// Rule: a save fails by the silence of a request that it waits for, and not by their number.
+    pub(in crate::durability) fn note_answer(&mut self, id: WorkspaceId, has_succeeded: bool, now: Duration) {
+        for awaited in [Awaited::Workspace(id), Awaited::Inspection(id)] {
+            let held = self.for_store.get_mut(&awaited).into_iter().flatten();
+            for held in held.filter(|held| matches!(held.reply, Reply::Saved(_))) {
+                if !has_succeeded {
+                    (held.answered_at, held.answers) = (None, MOST_ANSWERS);
+                } else if held.answers < MOST_ANSWERS {
+                    (held.answered_at, held.answers) = (Some(now), held.answers + 1);
+                }
+            }
         }
     }
 

@@ -18,15 +18,19 @@ pub(in crate::durability) fn hold_for_store(
     since: Duration,
 ) {
     let after = cx.ledger.serial;
-    let held = Unstored { caller, reply, after, since, history_moved_at: None, has_met_failure: false };
+    let (history_moved_at, has_met_failure, answered_at, answers) = Default::default();
+    let held =
+        Unstored { caller, reply, after, since, history_moved_at, has_met_failure, answered_at, answers };
     cx.gate.for_store.entry(awaited).or_default().push(held);
 }
 
-/// Refuses those who have waited for this manifest for at least `patience`, since any long history last got anywhere. What they asked
+/// Refuses those who have waited for this manifest for at least `patience`, since it last got anywhere for them. What they asked
 /// for is in the log.
 pub(in crate::durability) fn give_up_on_store(cx: &mut Context, awaited: &Awaited, patience: Duration) {
     let now = cx.now;
-    refuse(cx, awaited, |held| now - held.since.max(held.history_moved_at.unwrap_or_default()) >= patience);
+    refuse(cx, awaited, |held| {
+        now - held.since.max(held.history_moved_at.max(held.answered_at).unwrap_or_default()) >= patience
+    });
 }
 
 /// Refuses those who waited for a workspace's write that has failed. A save first waits out its patience, as for a part, unless

@@ -1,11 +1,10 @@
-"""Open bugs in which a store that is silent for one workspace or one agent fails others' calls."""
+"""A store that is silent for one workspace or one agent fails no other's calls."""
 
 import contextlib
 import os
 from pathlib import Path
 
 import numpy as np
-from known_issues import expect_fixed, known_issue
 from troubles import adder, bucket_in, error_of
 from waiting import eventually
 
@@ -23,7 +22,6 @@ def is_from(request, pid):
     return False
 
 
-@known_issue("large_write_fails_if_one_agent_is_cut_from_the_store")
 def test_a_large_write_goes_by_another_agent_if_the_first_cannot_reach_the_store(tmp_path):
     def ignore_first_agent(request):
         for pid in cut or [it.process.pid for it in cluster.machines if it.process]:
@@ -40,11 +38,10 @@ def test_a_large_write_goes_by_another_agent_if_the_first_cannot_reach_the_store
         adder(session, "table", values.shape).run()
         bucket.before = ignore_first_agent
         error = error_of(session.write, "table", values)
-        expect_fixed(not error, repr(error))
+        assert not error, repr(error)
         assert np.array_equal(session.read("table"), values)
 
 
-@known_issue("silent_writes_of_one_workspace_fail_its_users_other_save")
 def test_a_save_does_not_fail_for_the_silence_of_its_users_other_workspace(tmp_path):
     def ignore_one_workspace(request):
         if request.writes_part and "workspaces/silent" in request.path:
@@ -59,4 +56,4 @@ def test_a_save_does_not_fail_for_the_silence_of_its_users_other_workspace(tmp_p
         silent.start_save()
         eventually(lambda: held)
         error = error_of(sound.save)
-    expect_fixed(not error, repr(error))
+    assert not error, repr(error)

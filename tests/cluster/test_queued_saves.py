@@ -1,14 +1,12 @@
-"""An open bug in which saves that overlap fail on a store that is slow over every request."""
+"""Saves that wait behind others on a slow store."""
 
 import time
 
-from known_issues import expect_fixed, known_issue
 from troubles import adder, bucket_in, error_of
 
 import stepwise as sw
 
 
-@known_issue("overlapping_saves_fail_on_a_store_that_answers")
 def test_overlapping_saves_succeed_on_a_store_that_answers_slowly(tmp_path):
     with bucket_in(tmp_path) as bucket, sw.local(1, 1, store=bucket.url) as cluster:
         trainer, *savers = (cluster.session("w") for _ in range(7))
@@ -22,4 +20,4 @@ def test_overlapping_saves_succeed_on_a_store_that_answers_slowly(tmp_path):
             saves.append(saver.start_save())
             time.sleep(5)
         for save in saves:
-            expect_fixed(not save.exception(), repr(save.exception()))
+            assert not save.exception(), repr(save.exception())

@@ -1,9 +1,8 @@
-"""An open bug in which the hung folders of some workspaces fail another's saves."""
+"""The hung folders of some workspaces fail no other's saves."""
 
 import subprocess
 import time
 
-from known_issues import expect_fixed, known_issue
 from troubles import adder, error_of
 
 import stepwise as sw
@@ -23,7 +22,6 @@ int open64(const char *path, int flags, int mode) {
 """
 
 
-@known_issue("one_workspaces_hung_folder_fails_another_users_saves")
 def test_saves_go_on_beside_other_users_hung_folders(tmp_path, monkeypatch):
     library, flag, g = tmp_path / "hung.so", tmp_path / "hangs", sw.Graph()
     compiler = ["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"]
@@ -41,5 +39,5 @@ def test_saves_go_on_beside_other_users_hung_folders(tmp_path, monkeypatch):
         while (seconds := time.monotonic() - began) < 60:
             saves |= {it: it.session.start_save() for it in hung if it not in saves or saves[it].done()}
             error = error_of(step.run) or error_of(step.session.save)
-            expect_fixed(not error, f"after {seconds:.0f} s: {error!r}")
+            assert not error, f"after {seconds:.0f} s: {error!r}"
             time.sleep(0.5)

@@ -1,0 +1,30 @@
+# What counts as headway at the store
+
+## The problem
+
+Calls failed on a store that answered every request: [overlapping saves](bugs/overlapping_saves_fail_on_a_store_that_answers.md), [queued small ones](bugs/small_saves_fail_on_a_store_that_only_straggles.md) and
+[a scrub](bugs/scrub_of_a_small_workspace_makes_no_headway.md). Each had a clock that ran from when it was asked for, whatever the store did for the work that it waited for.
+
+## The rule
+
+A wait for the store begins afresh at each headway of the work that it waits for. That work must be finite, or a store that only trickles could hold a call for ever.
+
+| The call | Its headway | Why it ends |
+|---|---|---|
+| A save that waits for its manifest | Each answer for a manifest or an inspection of its workspace | It waits for two of each. After 40 answers, or one failure, the clock runs from its start again |
+| A save behind another | The confirmation of that one | Queued saves share a checkpoint after 2 s |
+| A scrub | Each file that is read back | A pass reads each file once |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Count every answer of the store, for every call | Not built. Audits and sweeps are answered while a part is silent, and a small save that needs 25 s by itself must still fail |
+| Share checkpoints sooner, or repeat more requests | [Done before](bugs/small_saves_crawl_on_a_slow_store.md). Two saves of 20 s each still take more than 25 s |
+| Begin a queued save's wait afresh at each confirmation | Chosen. It had been [tried and undone](bugs/small_saves_crawl_on_a_slow_store.md), when it also took back the time for which a shard was frozen. Now it takes back only what the store was charged with, which has an account of its own |
+
+A confirmation shows that the store was there, so a save still ends within 30 s of the store's falling silent.
+
+## A warm start that ended after 33.8 s
+
+[The seventh check](promise-check-7.md) saw one, on a store that was flaky for 6.8 s and then away. It had moved rows in that time, and its error came 27.0 s after the store went. That is this rule, and within the bound. Nothing was changed.
