@@ -62,6 +62,19 @@ impl<'a> Causes<'a> {
             || self.explain_shortage(workspace, call)
     }
 
+    /// Small fetches last as long as the log does. Those in parcels are there for one attempt, and a fault may take them from that too.
+    pub fn explain_expiry(&self, workspace: &Workspace, history: &[Call], call: &Call) -> bool {
+        let key_of = |call: &Call| call.work().map(|work| work.key.clone());
+        let (key, ended) = (key_of(call), call.ended.unwrap_or(Duration::MAX));
+        let is_attempt =
+            |it: &&Call| it.workspace == call.workspace && key_of(it) == key && it.began <= ended;
+        let attempts: Vec<_> = history.iter().filter(is_attempt).collect();
+        let time = attempts.first().map_or(call.began, |first| first.began)..ended;
+        self.strikes.iter().any(|it| it.fault.harm == Harm::Log && time.contains(&it.time.start))
+            || self.world.env.pace.has_parcels
+                && (attempts.len() > 1 || self.explain_error(workspace, history, call))
+    }
+
     /// Whether some such injury could be felt in this time.
     fn is_felt(&self, time: &Range<Duration>, is_needed: impl Fn(&Injury) -> bool) -> bool {
         self.strikes.iter().filter(|strike| strike.time.start <= time.end).any(|strike| {
@@ -534,6 +547,35 @@ mod tests {
         assert!(!is_explained("retired", &[], STRAND, 35), "the log was whole");
         assert!(!is_explained("retired", &[], LOSE_LOG, 25), "the log was lost before the restore");
         assert!(!is_explained("retired", &[], LOSE_LOG, 45), "the log was lost after the list");
+    }
+
+    #[test]
+    fn fetches_may_expire_only_with_the_log_or_in_parcels() {
+        let (scenario, mut world) = calm_cluster();
+        let (workspace, at) = (&scenario.workspaces[0], Duration::from_secs);
+        let step = world.history.borrow().iter().find(|it| it.step().is_some()).unwrap().ask.clone();
+        let attempts =
+            [refused(workspace, &step, "", 1), Call { began: at(9), ..refused(workspace, &step, "", 10) }];
+        for (has_parcels, is_repeat, fault, struck, is_explained) in [
+            (false, true, LOSE_LOG, 5, true),
+            (false, true, LOSE_LOG, 11, false),
+            (false, false, LOSE_LOG, 5, false),
+            (false, true, STRAND, 9, false),
+            (true, true, STRAND, 11, true),
+            (true, false, STRAND, 9, true),
+            (true, false, STRAND, 11, false),
+        ] {
+            world.env.pace.has_parcels = has_parcels;
+            let strikes =
+                [Strike { fault, injuries: vec![Injury::Election], time: at(struck)..at(struck + 1) }];
+            let (causes, history) =
+                (Causes::new(&world, &strikes, Duration::ZERO), &attempts[usize::from(!is_repeat)..]);
+            assert_eq!(
+                causes.explain_expiry(workspace, history, &attempts[1]),
+                is_explained,
+                "{fault:?} at {struck}"
+            );
+        }
     }
 
     #[test]

@@ -16,7 +16,12 @@ pub fn check(evidence: &Evidence) -> Verdict {
         let has_cause = || evidence.causes.explain_error(evidence.workspace, evidence.history, call);
         let is_allowed = match (call.error(), &call.ask) {
             (None | Some(Error::StepsLost(_) | Error::Overloaded(_)), _) => true,
-            (Some(Error::StepFailed(_) | Error::ResultExpired(_)), Ask::Submit(_)) => true,
+            // `serial` judges these.
+            (Some(Error::StepFailed(_)), Ask::Submit(_)) => true,
+            (Some(Error::ResultExpired(step)), Ask::Submit(_)) => {
+                !evidence.replayed[step].1.is_empty()
+                    && evidence.causes.explain_expiry(evidence.workspace, evidence.history, call)
+            }
             (Some(Error::Cancelled), Ask::Submit(work)) => evidence.was_cancelled(&work.key),
             (Some(Error::KeyConflict(_)), Ask::Misuse(_)) => true,
             (Some(Error::Invalid(why)), Ask::DropScratch) => why.contains("there is no variable"),
@@ -123,8 +128,9 @@ fn is_due_to_resharding(evidence: &Evidence, call: &Call) -> bool {
         (Some(Error::Invalid(why)), Ask::Move(_)) => {
             why.contains("has no shard") && met_since(Duration::ZERO, asks_to_divide)
         }
-        (Some(Error::Unavailable(why)), Ask::Read { pin, .. }) => {
-            why.contains("pinned") && met_since(evidence.history[*pin].began, asks_to_divide)
+        // Its snapshot has gone with the old shards, so it is told to start again.
+        (Some(Error::NotLeader(None)), Ask::Read { pin, .. }) => {
+            met_since(evidence.history[*pin].began, asks_to_divide)
         }
         (Some(Error::Checkpoint(why)), Ask::Reshard(_)) => {
             why.contains("a step wrote") && met_since(call.began, |ask| matches!(ask, Ask::Submit(_)))
