@@ -6,7 +6,7 @@
 
 **Cause.** The two commands took different locks.
 
-**Fix.** A launch takes both, before it changes anything.
+**Fix.** A launch takes both, before it changes anything. `stepwise up` also refuses the folder of a stopped launch, where it waited 180 s for a leader and left a record that misled `stepwise export`.
 
 **Test.** `test_a_launch_leaves_the_folder_of_a_running_local_cluster_alone` in `tests/launch/test_later_launches.py`.
 

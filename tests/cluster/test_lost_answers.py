@@ -10,7 +10,7 @@ from concurrent.futures import wait
 import pytest
 import signals
 from known_issues import expect_fixed, known_issue
-from troubles import FOR_EVER, Line, adder, counted, counting_step, frozen, in_background, session_by_line
+from troubles import FOR_EVER, Line, adder, counted, counting_step, in_background, session_by_line
 from waiting import eventually
 
 import stepwise as sw
@@ -102,17 +102,3 @@ def test_the_small_fetches_of_a_saved_step_outlast_the_masters_log(cluster):
 
 def test_a_paused_program_gets_the_fetches_of_a_step_that_committed_meanwhile(cluster):
     assert not error_of_paused_program(cluster, lambda _: time.sleep(35), size=16_000, loses_answer=False)
-
-
-@known_issue("reshard_fails_at_once_under_a_new_leader")
-def test_a_reshard_waits_for_the_machines_to_join_a_new_leader():
-    with sw.local(2, 1, machines=2, masters=3) as cluster:
-        session = cluster.session()
-        session.write(sw.Graph().variable("w", (3000,), shards=3), 1.0)
-        leader, holder = cluster.leader(), cluster.nodes("parameter")[0].machine
-        with frozen(it for it in cluster.nodes("agent") if it.name == holder):
-            cluster.restart(leader)
-            reshard = in_background(session.reshard, "w", 4)
-            cluster.status()
-            wait([reshard], 2)
-        expect_fixed(not reshard.exception(), repr(reshard.exception()))

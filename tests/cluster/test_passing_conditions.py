@@ -3,7 +3,7 @@
 from concurrent.futures import wait
 
 import pytest
-from troubles import FOR_EVER, adder, counting_step, error_of, in_background
+from troubles import FOR_EVER, adder, counting_step, error_of, frozen, in_background
 
 import stepwise as sw
 from stepwise._session.remote import _Pinned
@@ -40,3 +40,16 @@ def test_a_read_outlasts_the_reshard_of_another_variable(cluster, monkeypatch):
     read = in_background(cluster.session("w").read, "big")
     assert not read.exception(), repr(read.exception())
     assert pins and (read.result() == 7).all()
+
+
+def test_a_reshard_waits_for_the_machines_to_join_a_new_leader():
+    with sw.local(2, 1, machines=2, masters=3) as cluster:
+        session = cluster.session()
+        session.write(sw.Graph().variable("w", (3000,), shards=3), 1.0)
+        leader, holder = cluster.leader(), cluster.nodes("parameter")[0].machine
+        with frozen(it for it in cluster.nodes("agent") if it.name == holder):
+            cluster.restart(leader)
+            reshard = in_background(session.reshard, "w", 4)
+            cluster.status()
+            wait([reshard], 2)
+        assert not reshard.exception(), repr(reshard.exception())

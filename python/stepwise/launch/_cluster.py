@@ -230,9 +230,8 @@ class LaunchedCluster:
         now = time.monotonic()
         self._store_failing_since = (self._store_failing_since or now) if error else None
         if now - (self._store_failing_since or now) > STORE_FAILING_SECONDS:
-            raise LaunchError(
-                f"the masters in {self.data} cannot use the checkpoint store {self.store}: {error}"
-            )
+            store = self.store.partition("?")[0]  # A URL's query may hold a secret key.
+            raise LaunchError(f"the masters in {self.data} cannot use the checkpoint store {store}: {error}")
         return not error
 
     def _watch(self, stop: threading.Event) -> None:

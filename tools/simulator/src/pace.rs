@@ -97,11 +97,9 @@ fn regains_its_pace(seed: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: plan_without_slow_machines_can_lose_more_than_their_share")]
 fn with_a_quarter_of_the_compute_machines_very_slow_the_job_has_its_pace_back_within_3_s() {
     let late: Vec<u64> = (0..40).into_par_iter().filter(|&seed| !regains_its_pace(seed)).collect();
-    assert!(late.iter().all(|&seed| seed == 35), "seeds {late:?}");
-    assert!(late.is_empty(), "known issue: plan_without_slow_machines_can_lose_more_than_their_share");
+    assert!(late.is_empty(), "seeds {late:?}");
 }
 
 #[test]

@@ -72,6 +72,7 @@ impl Launch {
     pub fn run(self) -> anyhow::Result<()> {
         let data = absolute(&self.data)?;
         if self.settle_store {
+            crate::process::keep_files_private();
             println!(
                 "{}",
                 Folder::new(&data)?.settle_launch_store(self.store.as_deref(), self.masters.into())?

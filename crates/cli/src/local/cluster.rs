@@ -15,7 +15,7 @@ use stepwise_protocol::client::Status;
 use stepwise_transport::Security;
 
 use super::folder::{DEFAULT_DATA, Folder, Record};
-use super::known_store::KnownStore;
+use super::known_store::{KnownStore, LAUNCH_RECORD};
 use super::layout::{Machine, Size};
 use super::ports::Ports;
 use crate::process;
@@ -353,6 +353,10 @@ fn settle_record(
             record.machines = old.machines;
         }
     } else {
+        ensure!(
+            !(folder.path().join(LAUNCH_RECORD).exists() && folder.master(0).exists()),
+            "{folder} has the masters of a `stepwise launch`; launch there again, or choose other --data"
+        );
         // A cluster that has run may start while its store is away. For a new one it is far likelier a slip.
         if let Some(store) = options.store.as_ref().filter(|store| !store.contains("://")) {
             std::fs::create_dir_all(store).with_context(|| format!("cannot keep checkpoints in {store}"))?;

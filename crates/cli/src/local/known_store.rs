@@ -63,8 +63,9 @@ impl KnownStore {
     fn check_at(&self, folder: &Folder, location: &str) -> anyhow::Result<()> {
         ensure!(
             identity_of(location).is_some_and(|found| self.store_identity.is_none_or(|own| own == found)),
-            "the checkpoint store of the cluster in {folder} is not at {location}, or cannot be read. Mount it, or name it with --store. \
-             To begin with another store, choose other --data"
+            "the checkpoint store of the cluster in {folder} is not at {}, or cannot be read. Mount it, or name it with --store. \
+             To begin with another store, choose other --data",
+            without_secrets(location)
         );
         Ok(())
     }
@@ -113,8 +114,10 @@ impl Folder {
                 || logs.into_iter().eq(0..masters)
                 || is_same_place(&before, &location)
                 || identity_of(&before) != known.store_identity,
-            "the checkpoint store of the cluster in {self} is at {before}, and a copy is at {location}. Only the masters of the last \
-             launch can tell whether that is current, so launch with just those, or move the other away first"
+            "the checkpoint store of the cluster in {self} is at {}, and a copy is at {}. Only the masters of the last \
+             launch can tell whether that is current, so launch with just those, or move the other away first",
+            without_secrets(&before),
+            without_secrets(&location)
         );
         if is_unrecorded || self.master(0).exists() {
             known.learn_identity(self);
@@ -132,9 +135,15 @@ pub fn absolute_location(store: &str) -> std::io::Result<String> {
     Ok(std::path::absolute(store)?.display().to_string())
 }
 
+/// A URL's query may hold a secret key.
+fn without_secrets(location: &str) -> &str {
+    location.split_once('?').filter(|_| location.contains("://")).map_or(location, |(url, _)| url)
+}
+
 fn is_same_place(one: &str, other: &str) -> bool {
-    let place =
-        |store: &str| std::fs::canonicalize(store).unwrap_or_else(|_| store.trim_end_matches('/').into());
+    let place = |store: &str| {
+        std::fs::canonicalize(store).unwrap_or_else(|_| without_secrets(store).trim_end_matches('/').into())
+    };
     place(one) == place(other)
 }
 

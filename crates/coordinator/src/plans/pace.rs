@@ -32,6 +32,8 @@ pub struct Pace {
     pub seconds: Option<f64>,
     pub(super) best_seconds: Option<f64>,
     pub(super) reviewed_seconds: Option<f64>,
+    /// How many steps the last window seemed to have in flight.
+    in_flight: u32,
     pub(super) reviews: u32,
     /// The count of windows at the last review.
     pub(super) reviewed_at: u32,
@@ -106,6 +108,15 @@ impl Pace {
             self.slowdown = Some(Slowdown { seconds, looks: 0 });
         }
         Some(std::mem::take(&mut self.window))
+    }
+
+    /// How many steps its clients keep in flight, given the window that has just ended.
+    ///
+    /// A window that ends just after a stall has all of the stall, but only the first of the steps that waited through it. So
+    /// it takes two to show that there are fewer.
+    pub(super) fn steps_in_flight(&mut self, window: Window) -> u32 {
+        let seen = (window.flown.as_secs_f64() / window.busy.as_secs_f64()).round().max(1.0) as u32;
+        std::mem::replace(&mut self.in_flight, seen).max(seen)
     }
 
     pub(super) fn is_review_due(&self) -> bool {

@@ -245,7 +245,7 @@ impl Plans {
         cx.health.note_pace(sample, |machine| {
             entry.layout.as_ref().is_some_and(|it| it.plan.machines.contains_key(&machine))
         });
-        let in_flight = (window.flown.as_secs_f64() / window.busy.as_secs_f64()).round().max(1.0) as u32;
+        let in_flight = tuning.pace.steps_in_flight(window);
         // If memory is what holds steps back, the clients may well be offering more.
         tuning.in_flight = (in_flight < most_in_flight).then_some(in_flight);
         // Unless the cluster is so large that reviews are dear, a plan's first ones do not wait for its search's rest.

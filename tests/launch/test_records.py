@@ -1,16 +1,17 @@
-"""Open bugs in what a launch keeps in its data folder."""
+"""What a launch keeps in its data folder."""
 
 import os
 import subprocess
 
-from known_issues import expect_fixed, known_issue
+import pytest
+from test_launcher import launch
 
+import stepwise as sw
 from stepwise._local import executable
 
 SRUN = '#!/bin/sh\nwhile [ "${1#--}" != "$1" ]; do shift; done\nSLURMD_NODENAME=127.0.0.1 exec "$@"\n'
 
 
-@known_issue("launch_leaves_the_buckets_secret_readable_by_all")
 def test_only_its_user_can_read_where_a_launchs_store_is(tmp_path):
     for name, text in {"srun": SRUN, "scontrol": "#!/bin/sh\n"}.items():
         (tmp_path / name).write_text(text)
@@ -22,4 +23,11 @@ def test_only_its_user_can_read_where_a_launchs_store_is(tmp_path):
     subprocess.run(line, env=env, umask=0o022, check=True)
     record = data / "launch.json"
     assert store.name in record.read_text()
-    expect_fixed(not record.stat().st_mode & data.stat().st_mode & 0o044, "every account can read the record")
+    assert not record.stat().st_mode & data.stat().st_mode & 0o044, "every account can read the record"
+
+
+def test_a_local_cluster_refuses_the_logs_of_a_launch(tmp_path):
+    launch(tmp_path).close()
+    with pytest.raises(sw.LaunchError, match="stepwise launch"):
+        sw.local(data=tmp_path)
+    assert not (tmp_path / "cluster.json").exists()
