@@ -4,11 +4,8 @@ The test passes on the clients, the operator's tools and the fixes since `dd8ab6
 
 | Area | Seen | Only read |
 |---|---|---|
-| Values | 1e300 written to a float32 variable becomes infinity. An int64 tensor assigned to an int32 variable wraps. A feed drops a masked array's mask. `embedding_bag` of an integer table truncates float weights. | |
-| Graphs | `einsum` does not stretch a dynamic length of 1. `sw.scan` over no rows gives the shape (0, 0). A pyarrow array of booleans is refused as a feed | Dropout's streams follow the order in which calls are built |
-| ONNX | PyTorch's exports of a wholly masked attention row and of `logaddexp` differ from PyTorch, and are not refused. `ReduceMax` over a dynamic empty axis fails | |
 | Files | Two empty partitions that are linked to one file are refused. | |
-| Tables | | `load_weights` may overwrite a buffer that a server set itself. A client that is killed just after a restore leaves an empty index. A replay after a recompile in mid-loop may give `KeyConflict`. The comparison with PyTorch ignores a container's memory limit. Two growths of one table at once drop each other's stand-ins |
+| Tables | | A client that is killed just after a restore leaves an empty index. A replay after a recompile in mid-loop may give `KeyConflict` |
 | Loops | | A finished loop that is run again returns its earlier final save with no check of its parts. Slices of one large PyTorch tensor may fill an evaluation's replay buffer at once |
 | Stores | On a wholly full store a drop frees nothing. A tombstone that is cut short keeps `store check` failing. A copied workspace cannot be forked until it has been opened | A mirrored `.copying` mark may undo a drop. The `apply` of two releases take different locks. A backup taken during a `store copy` may fail its check. A mirror with a stale `identity` may pass it |
 | Masters | A leader whose standard error blocks is replaced after 12 s. | Vacant slots from `masters add` may keep the log's version from rising. To reserve a name that another user has does nothing |

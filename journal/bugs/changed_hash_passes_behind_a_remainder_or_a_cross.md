@@ -1,9 +1,13 @@
 # A changed hash passes behind a remainder or a cross
 
-**Still open.** (wrong answer) If a table is looked up by `ids % n` of a `sw.data.hashed` column with more buckets than it has rows, a changed `n`, count or `reserve` gives ids other rows with no error. So does a changed count of a column inside `sw.hash`. Hash each column to its table's rows, and cross `sw.data.key` columns.
+**Found by** the second test pass on the clients, at `18a7ecbb`. `dd8ab6c7` has it too.
 
-**Found** by the second test pass on the clients. `dd8ab6c7` does it too. No fix has been tried yet.
+**How it showed.** With `hashed(2**31)` and then `% n`, a change of either gave every id another's row. So did a change of a column that went into `sw.hash(a * 100 + b)`.
 
-**Cause.** In `_graph/hashed_tables.py`, `_features` leaves out the remainder since the table has a proper hash, and `_fitting` leaves out that hash since its count is over the rows. Nothing is then recorded or compared. Columns inside `sw.hash` are not among the sources of a table's ids.
+**Cause.** The remainder was left out because the table had a proper hash, and that hash because it had more buckets than rows. Nothing looked behind `sw.hash`.
 
-**Test.** `tests/open_bugs/test_open_hashes_and_warm_starts.py`.
+**Fix.** Every hash on the way is recorded. The one that gives the rows grows with the table. The others are in `NAME/hashed/earlier`, with fixed counts. That is a record of its own, so that those of `dd8ab6c7` stay true.
+
+**Cost.** One more small variable for such a table. A column that feeds a cross cannot change its count unless the cross's record is dropped.
+
+**Test.** `tests/cluster/test_chained_hashes.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Tensors were known by identity only within one module.
 
-**Fix.** An optimizer refuses to train the second copy. One module that is loaded twice is still two copies, and so is a part that only one side trains. To make them one variable would have dropped a name that exports and checkpoints have.
+**Fix.** An optimizer refuses to train the second copy. One module that is loaded twice is still two copies, and so is a part that only one side trains. To make them one variable would have dropped a name that exports and checkpoints have. The first program expects a refusal at `load`, so it now stops with this later one.
 
 **Test.** `tests/with_torch/test_later_calls.py`, and `tests/torch_programs/test_namesakes.py` without PyTorch.

@@ -1,9 +1,11 @@
 # A warm start resets a variable that is named after a dataset
 
-**Still open.** (wrong answer) Under `sw.init.warm`, a variable with `trainable=False` starts afresh, with no warning, if its name begins with a dataset's and a slash, as `clicks/mean` does. Give it another name.
+**Found by** the second test pass on the clients, at `18a7ecbb`. `dd8ab6c7` has it too.
 
-**Found** by the second test pass on the clients. `dd8ab6c7` does it too. No fix has been tried yet.
+**How it showed.** `clicks/mean`, which was not trainable, started afresh beside the dataset `clicks`.
 
-**Cause.** `_counts_one_run` in `_graph/warm_starts.py` takes every such name for the dataset's own state.
+**Cause.** Every name under a dataset's was taken for its position.
 
-**Test.** `tests/open_bugs/test_open_hashes_and_warm_starts.py`.
+**Fix.** Only the variables that the dataset declares are.
+
+**Test.** `tests/cluster/test_chained_hashes.py`.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import torch
 import torchrec
+from idioms import Function
 from torch import nn
 from torchrec.modules.regroup import KTRegroupAsDict
 
@@ -63,3 +64,12 @@ def test_padded_rows_go_back_to_lists_that_may_be_empty_or_longer(offsets, total
     assert_same_as_pytorch(
         Unpadding(total), example, [torch.rand(len(offsets) - 1, 3, 2), torch.tensor(offsets)]
     )
+
+
+def test_a_regrouped_sum_and_a_squeezed_column_take_one_row():
+    def function(x):
+        return torch.cat([x[x > 0], x[~(x > 0)]]).view(-1, 4).sum(1) + x[:, :1].squeeze()
+
+    model, row = sw.torch.load(Function(function), torch.ones(8, 4), g := sw.Graph()), torch.randn(1, 4)
+    step = sw.serial().compile(model(g.input("x", (None, 4))))
+    np.testing.assert_allclose(step.run({"x": row}).value, function(row), atol=1e-5)

@@ -165,11 +165,13 @@ impl PyGraph {
 
     /// Whether the ids of a variable's lookups are computed from a hash; for each `hash(x) % n` in that, and each bare `x % n`
     /// of named values, the fixed `n`, the [`recipe`] of `x`, whether it is bare, and any number that is added to the result; and
-    /// all the integers that they come from.
+    /// all the integers that they come from. It looks behind a hash only if asked to.
+    #[pyo3(signature = (variable, names, through_hashes = false))]
     fn id_sources(
         &self,
         variable: u32,
         names: BTreeMap<PyValue, String>,
+        through_hashes: bool,
     ) -> (bool, BTreeSet<Remainder>, BTreeSet<PyValue>) {
         let mut pending = row_ids(&self.graph, VariableRef(variable));
         let (mut seen, mut has_hash, mut moduli) = (BTreeSet::new(), false, BTreeSet::new());
@@ -204,7 +206,10 @@ impl PyGraph {
                 }
             }
             match &node.op {
-                op if is_named(op, "hash") => has_hash = true,
+                op if is_named(op, "hash") => {
+                    has_hash = true;
+                    pending.extend(node.inputs.iter().filter(|_| through_hashes));
+                }
                 Op::Pure(Pure::Dim { .. } | Pure::ReadBatch(_))
                 | Op::Lookup(_)
                 | Op::FindKeys(_)

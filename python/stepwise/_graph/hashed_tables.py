@@ -3,6 +3,7 @@
 A table means nothing under another hash, and its shape need not show the change. So each table that hashed
 ids feed has a variable `NAME/hashed`, which no step uses, and which each compile compares. If that
 lists several hashes, then each feature has a record of the same form too, `NAME/hashed/DIGEST`, of its own.
+Hashes that ids go through before the one that gives their rows are in `NAME/hashed/earlier`.
 """
 
 from __future__ import annotations
@@ -28,6 +29,7 @@ if TYPE_CHECKING:
     from stepwise._session.snapshot import Snapshot
 
 RECORD = "/hashed"
+_EARLIER = f"{RECORD}/earlier"
 _MOST_HASHES = 16
 """A record has a row of three numbers for each way of hashing. Those beyond so many are not compared."""
 _UNUSED, _COLUMN, _OPERATION, _REMAINDER, _FIXED = range(5)
@@ -63,6 +65,12 @@ class _Record(NamedTuple):
     table: Variable
     hashes: list[Hash]
     feature: str | None = None
+    is_earlier: bool = False
+
+    @property
+    def rows(self) -> int:
+        """What its counts are relative to. Earlier hashes stay as they are when the table grows."""
+        return 0 if self.is_earlier else len(self.table)
 
 
 def hashes_of(table: Variable) -> tuple[bool, set[Hash]]:
@@ -72,8 +80,10 @@ def hashes_of(table: Variable) -> tuple[bool, set[Hash]]:
 
 
 @exclusive
-def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Hash]]]:
-    """As `hashes_of`, with what each hash is of. A column goes by its name in the files, or in the batch."""
+def _sources(
+    table: Variable, by_source: bool, through_hashes: bool
+) -> tuple[bool, set[tuple[str, Hash, int]]]:
+    """Whether there is a `sw.hash`, and each hash on the way to a table, with its feature and its offset."""
     graph, nodes = table.graph, table.graph._nodes
     names, columns = {nodes.value(it): name for name, it in graph.inputs.items()}, {}
     for data in graph._datasets:
@@ -82,19 +92,35 @@ def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Ha
             names[value] = (column.source or name) if by_source else name
             if column.buckets is not None:
                 columns[value] = Hash(column.buckets, column.reserve, True)
-    has_hash, moduli, values = nodes.native.id_sources(table._index, names)
+    has_hash, moduli, values = nodes.native.id_sources(table._index, names, through_hashes)
     if is_by_key(table.name, graph.variables):
         return has_hash, set()
-    found = {(names[value], it) for value, it in columns.items() if value in values}
+    found = {(names[value], it, 0) for value, it in columns.items() if value in values}
+    return has_hash, found | {
+        (of, Hash(n, 0, False, is_bare), offset) for n, of, is_bare, offset in moduli if n > 0
+    }
+
+
+def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Hash]]]:
+    """As `hashes_of`, with what each hash is of. A column goes by its name in the files, or in the batch."""
+    (has_hash, sources), rows = _sources(table, by_source, through_hashes=False), len(table)
+    found = {(of, it) for of, it, _ in sources if not it.is_bare}
     is_hashed = has_hash or bool(found)
-    # A bare remainder of a feature is its hash, unless the table has a proper one.
-    remainders = [(n, of, offset) for n, of, is_bare, offset in moduli if n > 0 and is_bare != is_hashed]
-    # If every one fills the rows after a few, as `1 + x % n` does after a padding row, those are reserved.
-    reserves = not is_hashed and all(0 <= offset < n == len(table) - offset for n, _, offset in remainders)
-    for count, of, offset in remainders:
-        reserve = offset if reserves else 0
-        found.add((of, Hash(reserve + count, reserve, False, not is_hashed)))
-    return is_hashed or any(it.buckets == len(table) for _, it in found), found
+    remainders = [(of, it.buckets, offset) for of, it, offset in sources if it.is_bare and it.buckets <= rows]
+    # A bare remainder of a feature is its hash, unless the table has a proper one that gives its rows.
+    if remainders and all(it.buckets > rows for _, it in found):
+        # If every one fills the rows after a few, as `1 + x % n` does after padding, those are reserved.
+        reserves = all(0 <= offset < n == rows - offset for _, n, offset in remainders)
+        found = {
+            (of, Hash(n + offset * reserves, offset * reserves, False, True)) for of, n, offset in remainders
+        }
+    return is_hashed or any(it.buckets == rows for _, it in found), found
+
+
+def _earlier_hashes(table: Variable) -> list[Hash]:
+    """Those with more buckets than the table has rows, and those whose results are hashed again."""
+    near, every = ({it for _, it, _ in _sources(table, False, through)[1]} for through in (False, True))
+    return sorted(it for it in every if it not in near or it.buckets > len(table))[:_MOST_HASHES]
 
 
 def _encode(hashes: list[Hash], rows: int) -> np.ndarray:
@@ -117,11 +143,16 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     graph = step.graph
     if graph is None or not any(name in ("read_batch", "mod") for name, _ in step.native.operations()):
         return
-    tables = {}
+    tables, earlier = {}, {}
     for table in (graph.variables[name] for name in sorted(set(step.native.read_variables()))):
         is_of_model = table._role in (None, "Weight") and table.name not in graph._tallies
-        if table.ndim and is_of_model and (hashes := _fitting(table, hashes_of(table)[1])):
+        if not table.ndim or not is_of_model:
+            continue
+        hashes, before = _fitting(table, hashes_of(table)[1]), _earlier_hashes(table)
+        if hashes or before:
             tables[table.name + RECORD] = _Record(table, hashes)
+        if before:
+            earlier[table.name + _EARLIER] = _Record(table, before, is_earlier=True)
     if not tables:
         return
     held = {info.name for info in session.variables()}
@@ -131,7 +162,7 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
         session.drop(name)
         held.remove(name)
     _record_unreserved(session, graph, {name: tables[name] for name in sorted(absent)}, held)
-    features: dict[str, _Record] = {}
+    features = dict(earlier)
     for name, recorded in _compare(session, graph, tables, held).items():
         if len(recorded) > 1:
             features |= _feature_records(tables[name].table)
@@ -151,10 +182,10 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
 def _warn_of_trust(session: Session, made: dict[str, _Record]) -> None:
     """Warns of those new records whose tables are older, so that nothing says how they were trained."""
     began, notes = {info.name: info.provenance for info in session.variables()}, session._notes
-    for name, (table, hashes, _) in made.items():
+    for name, (table, hashes, *_) in made.items():
         source, fit = began.get(table.name), table.graph._warm_starts.fit_of(table.name)
         is_older = notes.found.get(table.name) or (source and source.workspace and "Moved" not in (fit or ()))
-        if is_older and not began.get(name) and notes.drops.isdisjoint([name, table.name]):
+        if hashes and is_older and not began.get(name) and notes.drops.isdisjoint([name, table.name]):
             warnings.warn(
                 f"at {user_line()}: nothing records how ids were hashed to {table.name!r}, so its rows are "
                 f"taken to be for {' and '.join(map(str, hashes))}. If they were trained under another hash, "
@@ -204,19 +235,20 @@ def _compare(
 
     def read(snapshot: Snapshot) -> dict[str, list[Hash]]:
         return {
-            info.name: hashes_in(snapshot.read(info, range(_MOST_HASHES)), len(wanted[info.name].table))
+            info.name: hashes_in(snapshot.read(info, range(_MOST_HASHES)), wanted[info.name].rows)
             for info in snapshot.variables
             if info.name in wanted
         }
 
     recorded = session._with_snapshot(read)
     for name, before in recorded.items():
-        table, hashes, feature = wanted[name]
+        table, hashes, feature, _ = wanted[name]
         if not set(hashes).issubset(before):
+            listed = " and ".join(map(str, before)) or "other ids"
             which = f" of {feature!r:.80}" if feature else ""
             raise graph_error(
                 f"variable {table.name!r}",
-                f"its rows are for {' and '.join(map(str, before))}{which}, so under another hash nearly "
+                f"its rows are for {listed}{which}, so under another hash nearly "
                 f"every id would get another's row. Keep that hash. If you start the table afresh, or have "
                 f"only added a feature to it, call session.drop({table.name + RECORD!r}) and compile again",
             )
@@ -245,7 +277,7 @@ def _create_records(session: Session, graph: Graph, wanted: dict[str, _Record]) 
 
 
 def _declare(graph: Graph, name: str, wanted: _Record) -> None:
-    table, record = wanted.table, _encode(wanted.hashes, len(wanted.table))
+    table, record = wanted.table, _encode(wanted.hashes, wanted.rows)
     with graph.place():
         graph.variable(name, record.shape, "int64", record, trainable=False, copies=table.copies)._used_as(
             "State"

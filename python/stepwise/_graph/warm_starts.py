@@ -178,6 +178,7 @@ class WarmStarts:
         """A dataset's position and a metric's counts are no part of a model."""
         graph = self._graph
         is_of_dataset = any(name.startswith(f"{data.name}/") for data in graph._datasets)
+        is_of_dataset = is_of_dataset and graph.variables[name]._role == "State"
         return is_of_dataset or name in graph._side_effects or name in graph._tallies
 
     def _leader(self, name: str) -> Variable | None:

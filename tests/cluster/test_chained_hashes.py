@@ -1,0 +1,84 @@
+"""Every hash on the way from a column to a table's rows is held as it was, and no right change is refused."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import stepwise as sw
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+
+@pytest.fixture(scope="module")
+def path(tmp_path_factory):
+    path = tmp_path_factory.mktemp("clicks") / "1.parquet"
+    pq.write_table(pa.table({it: [f"{it}{n}" for n in range(40)] for it in "ab"}), path)
+    return path
+
+
+def look_up(session, path, name, rows, buckets, ids, init=None):
+    g, columns = sw.Graph(init=init), {"a": sw.data.hashed(buckets), "b": sw.data.hashed(100)}
+    batch = sw.data.parquet(g, name, path, columns, 40).batch()
+    table = g.variable("table", (rows,), init=sw.init.normal())
+    return session.compile(table[ids(batch["a"], batch["b"])]).run().value.tolist()
+
+
+def cross(count):
+    return lambda a, b: sw.hash(a * 100 + b) % count
+
+
+CHANGES = {
+    "remainder": [(2**31, lambda a, _: a % 1000), (2**31, lambda a, _: a % 997)],
+    "count": [(2**31, lambda a, _: a % 1000), (2**31 - 1, lambda a, _: a % 1000)],
+    "a remainder is added": [(1000, lambda a, _: a), (2**20, lambda a, _: a % 1000)],
+    "cross": [(100, cross(1000)), (200, cross(1000))],
+    "a first remainder": [(9, lambda a, _, n=n: sw.hash(a) % n % 1000) for n in (4001, 4003)],
+}
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_change_of_any_is_refused(path, name, is_warm):
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        first, second = CHANGES[name]
+        before = look_up(monday, path, "one", 1000, *first)
+        monday.save()
+        session, init = (tuesday, sw.init.warm("monday")) if is_warm else (monday, None)
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            look_up(session, path, "two", 1000, *second, init)
+        assert look_up(session, path, "three", 1000, *first, init) == before
+        session.drop("table/hashed")
+        assert look_up(session, path, "four", 1000, *second, init) != before
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+@pytest.mark.parametrize(
+    ("reserve", "buckets", "ids"), [(0, 100, cross), (1, 2**31, lambda count: lambda a, _: 1 + a % count)]
+)
+def test_a_table_grows_behind_an_earlier_hash(path, reserve, buckets, ids, is_warm):
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        before = look_up(monday, path, "one", reserve + 1000, buckets, ids(1000))
+        monday.save() if is_warm else monday.grow("table", 2)
+        init = sw.init.warm("monday", moved={"table": "repeat"}) if is_warm else None
+        assert (
+            look_up(tuesday if is_warm else monday, path, "two", reserve + 2000, buckets, ids(2000), init)
+            == before
+        )
+
+
+def test_a_cross_of_the_last_release_gets_its_record(path):
+    with sw.serial() as session:
+        before = look_up(session, path, "one", 1000, 100, cross(1000))
+        session._drop("table/hashed/earlier")
+        assert look_up(session, path, "two", 1000, 100, cross(1000)) == before
+
+
+def test_a_variable_that_is_only_named_after_a_dataset_starts_warm(path):
+    def declare(init):
+        sw.data.parquet(g := sw.Graph(init=init), "clicks", path, {"a": sw.data.hashed(9)}, 40)
+        return g.variable("clicks/mean", (), trainable=False)
+
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        monday.write(declare(None), 90)
+        monday.save()
+        assert tuesday.read(declare(sw.init.warm("monday"))) == 90
