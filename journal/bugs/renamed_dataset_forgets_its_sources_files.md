@@ -6,6 +6,6 @@
 
 **Cause.** The records of the source's other datasets are compared only with the first night's files.
 
-**Fix.** The first plan copies those records' files into the dataset's own, as `Status.FOREIGN`. So they go with it through later warm starts. A night that names one is refused until `resume` says whether it was read.
+**Fix.** The first plan copies those records' files into the dataset's own, as `Status.FOREIGN`. So they go with it through later warm starts. A night that names one is refused until `resume` says whether it was read. The test pass on the fixes then compacted those files, so new files are refused too in a folder that one has left. If `dd8ab6c7` ran the renaming night, it copied no record. That workspace's next night is refused, by its weights' provenance. A later link of a chain has no sign of it, so the changelog gives the step.
 
 **Test.** `test_a_renamed_dataset_knows_its_sources_files_on_a_later_night` in `tests/cluster/test_data_records.py`.

@@ -13,7 +13,7 @@ from test_data_columns import write
 from test_data_nights import MOST_FILES, ROWS, add, is_even, night, passes
 
 import stepwise as sw
-from stepwise.data.ledger import PAGE, Ledger
+from stepwise.data.ledger import PAGE, Ledger, Status
 
 
 @pytest.fixture(scope="module")
@@ -161,7 +161,8 @@ def as_release_0_3_wrote(session, source, target):
     """Copies a dataset's variables, with the ledger in format 2."""
     pages = {it.name[6:]: source.read(it.name) for it in source.variables() if "train/files" in it.name}
     ledger, g = Ledger.decode(pages), sw.Graph()
-    rows = (*ledger.meanings.items(), range(16), *((*it[:6], *range(16)) for it in ledger.entries))
+    entries = [it for it in ledger.entries if it.status != Status.FOREIGN]
+    rows = (*ledger.meanings.items(), range(16), *((*it[:6], *range(16)) for it in entries))
     body = [word for row in rows for word in row]
     words = [2, 8 + len(body), *ledger[:4], len(ledger.meanings), 1, *body]
     values = {
@@ -185,6 +186,25 @@ def test_the_records_of_release_0_3_open(workspace, tmp_path, target):
     assert train(workspace(), tmp_path, 1, init=sw.init.warm(old.workspace)) == train(old, tmp_path) == [1, 1]
 
 
+def test_a_record_of_that_release_is_in_doubt_if_its_source_had_another_name(tmp_path):
+    for row in range(ROWS):
+        write(tmp_path / f"later/{row}.parquet", {"id": [ROWS + row]})
+    with sw.serial("source") as source, sw.serial() as night_1, sw.serial() as old:
+        data = sw.data.parquet(g := sw.Graph(), "old", add(tmp_path, 0) / "0.parquet", {"id": "int64"}, 10)
+        seen = g.variable("seen", MOST_FILES * ROWS, "int64")
+        sw.fit(source.compile(updates=seen.scatter_add(data.batch()["id"], 1)), data)
+        sw.fit(*night(night_1, tmp_path / "later", init=sw.init.warm("source"), only_new=True))
+        make_weights(old, sw.init.warm("source"))
+        for name in [it.name for it in old.variables() if it.name != "seen"]:
+            old.drop(name)
+        as_release_0_3_wrote(old, night_1, "train")
+        step, data = night(old, tmp_path, only_new=True)
+        with pytest.raises(sw.InvalidRequest, match="no whole record"):
+            sw.fit(step, data)
+        data.resume(old, already_read="0.parquet")
+        assert train(old, tmp_path, 2) == [1, 1, 1]
+
+
 def test_a_merge_is_not_missed_for_want_of_that_releases_samples(tmp_path):
     parts = [tmp_path / f"row-{row}.parquet" for row in range(ROWS)]
     for row, part in enumerate(parts):
@@ -199,8 +219,11 @@ def test_a_merge_is_not_missed_for_want_of_that_releases_samples(tmp_path):
             sw.fit(*night(old, tmp_path / "all.parquet", only_new=True, files_expire=True))
 
 
+@pytest.mark.parametrize("is_rewritten", [False, True])
 @pytest.mark.parametrize("is_handed_on", [False, True])
-def test_a_renamed_dataset_knows_its_sources_files_on_a_later_night(workspace, tmp_path, is_handed_on):
+def test_a_renamed_dataset_knows_its_sources_files_on_a_later_night(
+    workspace, tmp_path, is_handed_on, is_rewritten
+):
     source, session, init = workspace(), workspace(), None
     data = sw.data.parquet(g := sw.Graph(), "old", add(tmp_path, 0), {"id": "int64"}, 10)
     seen = g.variable("seen", MOST_FILES * ROWS, "int64")
@@ -210,6 +233,8 @@ def test_a_renamed_dataset_knows_its_sources_files_on_a_later_night(workspace, t
     )
     if is_handed_on:
         session, init = workspace(), sw.init.warm(session.workspace)
+    if is_rewritten:
+        pq.write_table(pq.read_table(tmp_path / "0.parquet"), tmp_path / "0.parquet", compression="gzip")
     step, data = night(session, add(tmp_path, 2), init=init, only_new=True)
     with pytest.raises(sw.InvalidRequest, match=r"0\.parquet.*another dataset's name"):
         sw.fit(step, data)
@@ -444,3 +469,9 @@ def test_nor_in_an_evaluation(tmp_path, name, is_warm):
         with pytest.raises(sw.InvalidRequest, match=r"column 'user' holds .* in the files before"):
             score(["1", "2"])
         assert score([1, 2]) == score(["1", "2"], ids="integer") == 1
+        other, fetch = model("another model's", ["1", "2"])
+        sw.fit(
+            monday.compile(updates=fetch["labels"].graph.variable("sum", ()).add(fetch["logits"].sum())),
+            other,
+        )
+        assert score([1, 2]) == 1

@@ -254,7 +254,7 @@ class Dataset:
         try:
             if any(it in self._graph._warm_starts for it in self._model.used):
                 for page, is_named in heritage.first_pages(session, self.name, self._model):
-                    passes.check_inherited(self._survey, page, is_named and state.is_new())
+                    passes.check_meanings(self._survey, [(page, is_named and state.is_new())])
             return planner(self._wanted(), state), state
         except Refusal as refusal:
             raise InvalidRequest(f"{self!r} {refusal}") from None
@@ -263,8 +263,9 @@ class Dataset:
         """Refuses columns that meant something else in the files that the model has been trained on."""
         pages = heritage.used_pages(session, self.name)
         try:
-            for page, is_named in pages or heritage.first_pages(session, self.name, self._model):
-                passes.check_inherited(self._survey, page, is_named)
+            passes.check_meanings(
+                self._survey, pages or heritage.first_pages(session, self.name, self._model)
+            )
         except Refusal as refusal:
             raise InvalidRequest(f"{self!r} {refusal}") from None
 

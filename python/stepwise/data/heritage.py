@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
+from stepwise.data.ledger import Ledger
 from stepwise.data.origins import Held, Origin, Record, datasets_in, folder_of, pending, tag_of
 from stepwise.data.state import State, mark_of
 from stepwise.errors import CheckpointError, Denied, InvalidRequest
@@ -42,9 +43,12 @@ class Heritage(NamedTuple):
 
 def review(session: Session, name: str, own: State, model: Model) -> Heritage:
     held: Held = {it.name: it.provenance for it in session.variables()}
-    origin = pending(session, name, own, held, f"{name}/inherited/position" in held)
+    has_untagged = f"{name}/inherited/position" in held
+    origin = pending(session, name, own, held, has_untagged)
     if origin is None or not (brought := _brought(origin, name, model, held)):
-        found = Heritage() if mark_of(own) else _without_origin(session, name, model, held)
+        # Release 0.3 brought a source's record only if it had this name.
+        is_settled = mark_of(own) and (has_untagged or not Ledger.is_old(own.pages["files0"]))
+        found = Heritage() if is_settled else _without_origin(session, name, model, held)
         return found._replace(token=origin.token if origin and model.trained else 0)
     copy = _read(session, folder_of(name, origin.copy), held) if origin.record == Record.COPIED else None
     if origin.record == Record.EMPTY:

@@ -130,6 +130,11 @@ class Ledger(NamedTuple):
         return bool(_header_length(first_page) and not first_page[7])
 
     @staticmethod
+    def is_old(first_page: np.ndarray) -> bool:
+        """Whether release 0.3 wrote it."""
+        return _header_length(first_page) == _OLD_HEADER
+
+    @staticmethod
     def followed_in(first_page: np.ndarray) -> int:
         return int(first_page[10]) if _format_and_length(first_page)[0] == _FORMAT else 0
 

@@ -109,7 +109,7 @@ class _Past:
         self.found = self._match(self.known)
         self._missing = {index for index, it in enumerate(self.known) if it.rows}.difference(self.found)
         """The known files that are not among the wanted."""
-        self._gone = self._find_gone()
+        self._gone = self._find_gone(self.known, self._missing)
         """Those that have left a folder that has just been listed, or that the program lets go."""
 
     def _match(self, entries: list[Entry]) -> list[int | None]:
@@ -123,27 +123,37 @@ class _Past:
             it[:3]: it._replace(status=Status.FOREIGN, sample=()) for it in known if it[:3] not in held
         }
         self._foreign += adopted.values()
-        if self.ledger:
-            self.ledger = self.ledger._replace(entries=[*self.ledger.entries, *adopted.values()])
+
+    def with_foreign(self, entries: list[Entry]) -> list[Entry]:
+        return self._foreign + [it for it in entries if it.status != Status.FOREIGN]
 
     def ever_read(self) -> list[Entry]:
         return [it for it in (*self.known, *self._foreign) if it.rows]
 
-    def refuse_foreign(self) -> None:
-        pairs = zip(self.files, self.found, self._match(self._foreign), strict=True)
-        for file in (file for file, own, other in pairs if own is None and other is not None):
-            raise Refusal(
-                f"has files such as {file.name} that its model's source has read under another "
-                f"dataset's name. {_SAY_WHAT_WAS_READ}"
-            )
+    def review_foreign(self, is_vouched: bool) -> None:
+        """Refuses those files, and new ones that may be a compaction of them, until the program speaks."""
+        found = self._match(self._foreign)
+        gone = self._find_gone(self._foreign, set(range(len(self._foreign))).difference(found))
+        if is_vouched:
+            self._foreign = [
+                it._replace(folder=0) if at in gone else it for at, it in enumerate(self._foreign)
+            ]
+            return
+        for at, file in enumerate(self.files):
+            if self.found[at] is None and (
+                found[at] is not None or (gone and file.rows and not self._wanted.files_expire)
+            ):
+                raise Refusal(
+                    f"has files such as {file.name} that are, or stand in the place of, files that its "
+                    f"model's source has read under another dataset's name. {_SAY_WHAT_WAS_READ}"
+                )
 
-    def _find_gone(self) -> set[int]:
-        present = self._wanted.survey.present if self._missing else ()
+    def _find_gone(self, entries: list[Entry], missing: set[int]) -> set[int]:
+        present = self._wanted.survey.present if missing else ()
         folders = set(map(hash_of, {path.rpartition("/")[0] for path in present}))
         # What is at a wanted file's path has been written over.
         paths = set(map(hash_of, present)) - {it.path for it in self.entries}
-        missing = ((index, self.known[index]) for index in self._missing)
-        return {index for index, it in missing if it.folder in folders and it.path not in paths}
+        return {at for at in missing if entries[at].folder in folders and entries[at].path not in paths}
 
     def keep_missing(self) -> None:
         """Lets none go, since the file that they were merged into may be still to come."""
@@ -314,7 +324,7 @@ class _Past:
         ]
         samples = [() if index is None else self.known[index].sample for index in self.found]
         own = [self.entries[at]._replace(status=statuses[at], sample=samples[at]) for at in sorted(statuses)]
-        entries = self._foreign + others + own
+        entries = self.with_foreign(others + own)
         ledger = Ledger(*self._wanted.this[:2], self._wanted.layout, switch, self.meanings(), entries)
         last = self.ledger or ledger
         return ledger._replace(
@@ -349,14 +359,18 @@ def afresh(wanted: Wanted, state: State, position: int) -> Plan:
     return _Past(wanted, state).whole(position)
 
 
-def check_inherited(survey: Survey, first_page: np.ndarray, is_same_dataset: bool) -> None:
-    """Refuses columns that meant something else to the model's training. The page is of that ledger."""
-    meanings = Ledger.meanings_in(first_page)
+def check_meanings(survey: Survey, first_pages: Collection[tuple[np.ndarray, bool]]) -> None:
+    """Refuses a column that has meant something else, and never this, in the ledgers of a model's training.
+
+    Each page comes with whether it is of the same dataset. The others may be those of other models.
+    """
+    ledgers = [(Ledger.meanings_in(page), is_same) for page, is_same in first_pages]
     for (source, role), (kind, is_stated) in survey.meanings.items():
-        before = kind_in(meanings, (source, role)) or kind
-        if not is_stated and before != kind and (is_same_dataset or is_mendable(role, before, kind)):
-            why = mismatch(source, role, (before, "the files before"), (kind, "these"))
-            raise Refusal(f"does not suit the files that the model was trained on: {why}")
+        kinds = [(it, is_same) for meanings, is_same in ledgers if (it := kind_in(meanings, (source, role)))]
+        for before, is_same in () if is_stated or kind in dict(kinds) else kinds:
+            if is_same or is_mendable(role, before, kind):
+                why = mismatch(source, role, (before, "the files before"), (kind, "these"))
+                raise Refusal(f"does not suit the files that the model was trained on: {why}")
 
 
 def has_finished(wanted: Wanted, state: State) -> bool:
@@ -374,20 +388,21 @@ def next_new_pass(
     goes_on = is_under_way and not (already_read or heritage.state)
     if not is_vouched:
         _refuse_doubtful(wanted, past, heritage)
-        # A pass that has been planned has been checked, or vouched for.
-        if heritage.renamed or not goes_on:
-            past.refuse_foreign()
+    # A pass that has been planned has been checked, or vouched for.
+    if heritage.renamed or not goes_on:
+        past.review_foreign(is_vouched)
     if goes_on:
         if past.ledger is None:
             return None
-        ledger = past.ledger._replace(meanings=past.meanings(), is_planned=True)
+        entries = past.with_foreign(past.ledger.entries)
+        ledger = past.ledger._replace(meanings=past.meanings(), entries=entries, is_planned=True)
         # The variables are made without samples, since a graph cannot know that they will be new.
         if not ledger.sampled_columns:
             if not is_vouched:
                 past.refuse_copies()
             ledger = past.with_samples(ledger)
         plan = Plan(None, state.last, ledger._replace(followed=heritage.token or ledger.followed))
-        return None if plan.ledger == past.ledger and not heritage.renamed else plan
+        return None if plan.ledger == past.ledger else plan
     if past.is_partial and past.new() and not is_vouched:
         raise Refusal(f"{_UNRECORDED}. {_SAY_WHAT_WAS_READ}")
     plan = _next_new_files(wanted, _reviewed(past, already_read), is_vouched)
