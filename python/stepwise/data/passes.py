@@ -370,7 +370,7 @@ def check_meanings(survey: Survey, first_pages: Collection[tuple[np.ndarray, boo
         for before, is_same in () if is_stated or kind in dict(kinds) else kinds:
             if is_same or is_mendable(role, before, kind):
                 why = mismatch(source, role, (before, "the files before"), (kind, "these"))
-                raise Refusal(f"does not suit the files that the model was trained on: {why}")
+                raise Refusal(f"does not suit the model that it starts from: {why}")
 
 
 def has_finished(wanted: Wanted, state: State) -> bool:
