@@ -1,5 +1,7 @@
 # A refused call keeps the variables that it made
 
+**Still open.** (other) A step that makes a dropped variable again and is then refused keeps it at its first value, if the workspace rolls back, most masters restart or another call sees it meanwhile, or if the step feeds a new intermediate tensor. A `connect` that times out can leave an empty workspace or run. Drop them if they are not wanted.
+
 **How it showed.** While looking for the siblings of [a compile's untrue `Unavailable`](compile_that_is_told_unavailable_has_made_its_variables.md), we compiled a step, dropped its variable, and ran it on an id
 that was out of range. It raised `StepFailed`, which says that the call changed nothing. The variable was there again, at its first value. No update is applied and nothing is lost, but it takes room and its name.
 
@@ -18,13 +20,13 @@ that was out of range. It raised `StepFailed`, which says that the call changed 
 - A variable that a step has made is *provisional* (`plans/provisional`). The leader drops it as soon as no pending step names it, whether the step failed, was cancelled or gave `Unavailable`. It is kept for good once a step
   that names it commits, a compile that names it is answered, or any listing, read, save or restore is performed. `sw.serial()` removes it too.
 
-Such a drop is one that a client could have made at that moment, of a variable that no step has used and no checkpoint has. The list is in the leader's memory alone, so to forget it is to keep the variable.
+Such a drop is one that a client could have made at that moment, of a variable that no step has used and no checkpoint has. To forget the list is to keep the variable.
+From version 12 the log has the list, so a new leader drops them too. Old disks could forget that a compile had been answered, so the list is cleared whenever the masters start from their disks.
 The refusal does not wait for the store. A log that is lost before the next manifest can therefore bring the variable back, as it was before this fix.
 
-**Still open.** A refused step keeps its variable in these cases:
+**What is left.** A refused step keeps its variable in these cases:
 
-- The leader changes, or the workspace rolls back, while the step is pending. With the list in the log a new leader could drop it. But old disks could then forget that a compile had been answered,
-  and take a confirmed variable, whose source may be gone.
+- The workspace rolls back, or most masters restart, while the step is pending.
 - Another session lists, reads or saves meanwhile. Hiding it would need every reader of the catalog to agree, down to manifests and exports, and a compile with another declaration to wait for the step. That was not built.
 - The step feeds an intermediate tensor for the first time, so that its client compiles a variant, which makes the variable.
 
@@ -33,7 +35,7 @@ So do the two cases of `connect`. `OutcomeUnknown` for such steps would hide the
 **Weighed, and not built.** If only `compile` made variables, and a step on a missing one were refused, the class would be gone. But the guides have said since 0.2 that a step which is run again after an undone drop
 makes its variable afresh, and that steps behind another session's drop go on. Sparing the first of those would keep the class, and so the provisional list.
 
-**Test.** The coordinator's `tests/refused_steps.rs`, in which `a_step_that_fails_under_the_next_leader_leaves_no_variable` is expected to fail. In `tests/cluster/test_calls_without_a_store.py`,
+**Test.** The coordinator's `tests/refused_steps.rs`, in which `a_step_that_fails_after_another_session_has_listed_the_variables_leaves_none` is expected to fail. In `tests/cluster/test_calls_without_a_store.py`,
 `test_a_read_or_a_write_with_bad_arguments_makes_no_variable` and the four after it. `test_a_step_that_was_explained_is_still_refused_and_runs_once_the_row_is_zeroed` has a real padding row.
 `test_a_bad_write_changes_nothing` had relied on a bad write to make its variable, and now tries each one both before and after that exists.
 

@@ -80,3 +80,18 @@ def test_one_that_is_made_again_is_not_mixed_with_the_old_one(session):
 
     report = sw.evaluate(scoring(session), Stream(replace), [LogLoss()], in_flight=1)
     assert report.checkpoint and report["log_loss"] == loss_at(-1)
+
+
+def test_a_checkpoint_from_before_a_reshard_can_be_evaluated(session):
+    def scoring_in(shards):
+        g = sw.Graph()
+        ids = g.input("ids", (None,), "int64")
+        table = g.variable("table", 10, init=sw.init.normal(), shards=shards)
+        return session.compile({"logits": table[ids], "labels": ids % 2})
+
+    batches = [{"ids": [1, 2, 8]}]
+    before = sw.evaluate(scoring_in(1), batches, [LogLoss()])
+    session.save(keep="monday")
+    session.reshard("table", 2)
+    session.write("table", 0.0)
+    assert sw.evaluate(scoring_in(2), batches, [LogLoss()], checkpoint="monday") == before

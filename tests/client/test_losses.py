@@ -92,12 +92,13 @@ def test_the_history_is_of_one_timeline_even_if_a_rollback_comes_between_its_pag
         step.run(key="again")
 
         def ask_and_roll_back(connection, after):
-            page = ask(connection, after=after)
+            page = ask(connection, after=after)[:2]
             if checkpoints:
                 trainer.restore(checkpoints.pop())
                 step.run(key="again")
             return page
 
+        monkeypatch.setattr(sw._core, "HISTORY_PAGE", 2)
         monkeypatch.setattr(control, "history", ask_and_roll_back)
         assert session.history() == [(1, "saved"), (3, "again")]
 

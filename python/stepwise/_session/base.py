@@ -256,7 +256,7 @@ class Session(Backend):
 
     @abstractmethod
     def _fork_into(self, other: Session, checkpoint: Checkpoint) -> None:
-        """Makes the empty workspace of such a session a fork of one of this workspace's checkpoints."""
+        """Makes the empty workspace of such a session a fork of a checkpoint, with this one's shards."""
 
     @abstractmethod
     def scrub(self) -> list[DamagedPart]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,7 @@ from stepwise._session import control
 from stepwise._session.base import Session
 from stepwise._session.budgets import note_change
 from stepwise._session.connection import Connection
-from stepwise._session.records import Checkpoint
+from stepwise._session.records import Checkpoint, VariableInfo
 from stepwise.errors import CheckpointError, Denied, GraphError, InvalidRequest
 from stepwise.init import from_checkpoint
 
@@ -43,11 +44,11 @@ def source_of(fork: Fork | None, workspace: str) -> Source | None:
     return Source(*given)
 
 
-def make(session: Session, connection: Connection, source: Source) -> None:
-    """Makes the session's workspace that fork, unless it is already."""
+def make(session: Session, connection: Connection, source: Source, like: Iterable[VariableInfo] = ()) -> None:
+    """Makes the session's workspace that fork, unless it is already. It is sharded `like` those variables."""
     if control.beginning(connection) == "Empty":
         try:
-            source = _create(session, source)
+            source = _create(session, source, {(it.name, it.shape): it.shards for it in like})
         except (InvalidRequest, GraphError):
             # Another program may have come first, and the workspace then says what it is.
             if control.beginning(connection) == "Empty":
@@ -55,7 +56,7 @@ def make(session: Session, connection: Connection, source: Source) -> None:
     _check_is_fork(session, connection, source)
 
 
-def _create(session: Session, source: Source) -> Source:
+def _create(session: Session, source: Source, shards: dict[tuple[str, tuple[int, ...]], int]) -> Source:
     """Makes the variables in one step, so all of them or none. Gives the source by its id."""
     checkpoint, variables = session._contents(*source)
     if not variables:
@@ -65,7 +66,8 @@ def _create(session: Session, source: Source) -> Source:
     graph = Graph()
     first = from_checkpoint(source.workspace, checkpoint=source.checkpoint, owner=source.owner, state=False)
     first = dataclasses.replace(first, is_fork=True)
-    for it in variables:
+    for saved in variables:
+        it = dataclasses.replace(saved, shards=shards.get((saved.name, saved.shape), saved.shards))
         # An optimizer's state is named after its variable, and lives with it.
         parent = graph.variables.get(it.name.rpartition("/")[0])
         with graph.place(near=parent if parent is not None and it.shards in (1, parent.shards) else None):

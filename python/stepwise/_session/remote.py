@@ -61,6 +61,8 @@ PEEKED_BYTES = 64 << 10
 """A read of no more than this is first tried without a snapshot."""
 FED_BYTES = 1 << 20
 """A write of no more than this goes as a feed, which needs no store."""
+MOST_MOVES = 3
+"""A move whose answer is lost is made again, and one that names no place may then go back."""
 LOADING_POLL_SECONDS = 0.1
 SAVING_POLL_SECONDS = 0.5
 FAREWELL_SECONDS = 2.0
@@ -159,11 +161,14 @@ class RemoteSession(Session):
         if name not in (before := homes()):
             raise InvalidRequest(f"the workspace has no shard {shard} of {name!r}")
         state = [it for it, home in before.items() if it.startswith(f"{name}/") and home == before[name]]
-        control.move(self._connection, [(it, int(shard)) for it in (name, *state)], to)
-        note_change("the move was accepted", covers_refusals=True)
-        if name not in (after := homes()):
-            raise InvalidRequest(f"the workspace no longer has a shard {shard} of {name!r}")
-        return after[name]
+        for _ in range(MOST_MOVES):
+            control.move(self._connection, [(it, int(shard)) for it in (name, *state)], to)
+            note_change("the move was accepted", covers_refusals=True)
+            if name not in (after := homes()):
+                raise InvalidRequest(f"the workspace no longer has a shard {shard} of {name!r}")
+            if to is not None or after[name] != before[name]:
+                return after[name]
+        raise Unavailable(f"the shard was moved back to {before[name]} each time")
 
     def _start_save(self, full: bool, name: str | None, ends_loop: bool) -> Future[Checkpoint]:
         return control.start_save(self._connection, full=full, name=name, ends_loop=ends_loop)
@@ -173,8 +178,9 @@ class RemoteSession(Session):
 
     def _fork_into(self, other: Session, checkpoint: Checkpoint) -> None:
         assert isinstance(other, RemoteSession), "this session has opened it"
+        source, like = forks.Source(self.workspace, checkpoint.id, self._owner), self.variables()
         with other._budget():
-            forks.make(other, other._connection, forks.Source(self.workspace, checkpoint.id, self._owner))
+            forks.make(other, other._connection, source, like)
 
     def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint:
         return control.name_checkpoint(self._connection, checkpoint, name, replace=replace)

@@ -157,6 +157,10 @@ class SerialSession(Session):
         assert isinstance(other, SerialSession), "this session has opened it"
         # Another session may have taken this one's name since.
         other._begin_as(self.workspace, saved_in(self, self.workspace, checkpoint.id))
+        shapes = {it.name: it.shape for it in other.variables()}
+        other._reshard(
+            {it.name: it.shards for it in self.variables() if shapes.get(it.name) == it.shape}, False
+        )
 
     def _begin_as(self, workspace: str, saved: Saved) -> None:
         self._interpreter = saved.variables.copy()

@@ -24,6 +24,7 @@ from stepwise._session.records import Explanation, Form, Result
 from stepwise.data import origins
 from stepwise.errors import (
     Error,
+    InvalidRequest,
     OutcomeUnknown,
     Overloaded,
     StepFailed,
@@ -215,7 +216,8 @@ class CompiledStep:
         `"tasks"`. An operation that only feeds, splits or joins tensors runs in agents, which are named as
         their machines are. One that the planner folded into another has no tasks.
         """
-        found = self.session._placement(self._plain.handle)
+        with self.session._budget():
+            found = self._present_placement()
         operations = [
             {"operation": name, "line": line, "tasks": list(found["sites"][site])}
             for name, line, site in found["operations"]
@@ -333,6 +335,16 @@ class CompiledStep:
             self._review_lookalikes()
         if self._lookalikes:
             raise StepFailed(self._lookalikes[0]._changed(), "check")
+
+    def _present_placement(self) -> dict[str, Any]:
+        try:
+            return self.session._placement(self._plain.handle)
+        except InvalidRequest:
+            # A plan goes with its connection. It is made again, unless that would make a dropped variable.
+            if not {it.name for it in self.session.variables()}.issuperset(self._plain.built.declared):
+                raise
+        again = self._compile_again(self._fed)
+        return self.session._placement(again.handle)
 
     def _explanation(self) -> Explanation:
         self._plain.explanation = self.session._explain(self._plain.handle) or self._plain.explanation

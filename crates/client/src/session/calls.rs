@@ -413,8 +413,9 @@ impl Calls {
 
     /// Takes in the leader's answer.
     pub(super) fn answer(&mut self, id: CallId, mut outcome: Outcome) {
-        let compiled =
-            self.pending.get(&id).and_then(Call::step).and_then(|step| self.compiled.get(&step.compiled));
+        // That refusal says nothing of an earlier attempt, whose key the leader has not looked up.
+        let first_attempt = self.pending.get(&id).filter(|call| call.attempts <= 1);
+        let compiled = first_attempt.and_then(Call::step).and_then(|step| self.compiled.get(&step.compiled));
         if let (Some(Compiled { refusal: Some(cause), .. }), Err(Error::Invalid(_))) = (compiled, &outcome) {
             // The leader knows only that the step is not compiled, and not why.
             outcome = Err(cause.clone());

@@ -134,3 +134,13 @@ fn a_resent_step_that_is_turned_away_unread_may_have_committed() {
     world.answer(step, Err(Error::Denied("it is no longer shared with you".into())));
     assert_eq!(world.outcomes[&step], unknown("first"));
 }
+
+#[test]
+fn so_may_one_that_the_next_leader_would_not_compile_again() {
+    let mut world = World::new();
+    let step = world.submit("k");
+    world.compile_outcome = Err(Error::Overloaded("too many steps are compiled".into()));
+    world.fail_over();
+    world.answer(step, Err(Error::Invalid("the step is not compiled on this connection".into())));
+    assert_eq!(world.outcomes[&step], unknown("k"));
+}

@@ -192,6 +192,7 @@ impl Plans {
         shards: &mut Shards,
         durability: &mut WorkspaceDurability,
         budget: Budget,
+        is_behind_save: impl Fn(SessionId, Caller) -> bool,
     ) -> Vec<(Caller, Wait)> {
         let (mut waits, mut examined_size) = (Vec::new(), 0);
         for (position, mut compiling) in std::mem::take(&mut self.compiles).into_iter().enumerate() {
@@ -202,6 +203,13 @@ impl Plans {
             let graph = &compiling.compiled.step.graph;
             examined_size +=
                 graph.nodes().len() + graph.variables().iter().map(|it| it.shards as usize).sum::<usize>();
+            // Rule: a save has no variable that its session makes afterwards.
+            if graph.variables().iter().any(|it| cx.metadata(self.id).variable(&it.name).is_none())
+                && is_behind_save(compiling.session, compiling.caller)
+            {
+                self.compiles.push(compiling);
+                continue;
+            }
             let fingerprint = compiling.compiled.fingerprint;
             let progress = self
                 .rewrite_first_values(cx, shards, &mut compiling)
@@ -209,7 +217,7 @@ impl Plans {
             waits.extend(progress.clone().err().map(|wait| (compiling.caller, wait)));
             match progress.map_err(|wait| compiling.patience.wait_or_fail(wait, cx.now, &cx.settings)) {
                 Ok(()) => {
-                    self.provisional.keep_those_of(&compiling.compiled.step);
+                    self.provisional.keep_those_of(cx, self.id, &compiling.compiled.step);
                     // Installing starts now, and its outcome is the first step's business.
                     let _ = self.prepare(cx, shards, budget, fingerprint);
                     let mut explanation = self.entry(fingerprint).explain().expect("it is laid out");

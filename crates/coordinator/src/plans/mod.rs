@@ -53,6 +53,7 @@ pub use self::route::Route;
 pub use self::touched_rows::TouchedRows;
 use self::tuning::Effort;
 use self::variants::RecentVariants;
+use crate::context::Context;
 use crate::planner::Fingerprint;
 
 /// One workspace's compiled steps and their plans, for one term. It knows nothing of the steps that are submitted.
@@ -95,14 +96,14 @@ pub struct InstalledPlan<'a> {
 }
 
 impl Plans {
-    pub fn new(id: WorkspaceId) -> Self {
+    pub fn new(cx: &Context, id: WorkspaceId) -> Self {
         Self {
             id,
             entries: BTreeMap::new(),
             sessions: BTreeMap::new(),
             compiles: Vec::new(),
             first_values: FirstValues::new(id),
-            provisional: ProvisionalVariables::default(),
+            provisional: ProvisionalVariables::inherited(cx, id),
             planning: None,
             is_reviewing: false,
             effort: Effort::default(),

@@ -105,6 +105,7 @@ impl Plans {
                 shards.keep_together(cx, [&graph.variable(anchor).name, &variable.name]);
             }
         }
+        self.provisional.record(cx, self.id);
         for (variable, bound) in compiled.step.graph.variables().iter().zip(&bindings) {
             if let Some((id, ..)) = *bound
                 && cx.metadata(self.id).catalog[&id].copies < variable.copies

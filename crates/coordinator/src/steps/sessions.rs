@@ -144,6 +144,16 @@ impl Steps {
         Ok(())
     }
 
+    /// Whether a session has asked for a save before this call, and that has yet to take its place.
+    pub fn has_save_before(&self, id: SessionId, caller: Caller) -> bool {
+        let queued = self.sessions.get(&id).into_iter().flat_map(|session| &session.queue);
+        self.order.slots.iter().map(|slot| &slot.pending).chain(queued).any(|it| {
+            it.caller.connection == caller.connection
+                && it.caller.call < caller.call
+                && it.barrier().is_some_and(Request::is_save)
+        })
+    }
+
     /// The request as a barrier to perform, unless its connection has closed.
     pub(super) fn awaited_barrier(
         &self,

@@ -103,6 +103,22 @@ fn a_paused_clients_fetches_are_kept_for_as_long_as_its_connection() {
 }
 
 #[test]
+fn a_small_read_that_a_rollback_overtakes_gives_no_later_state() {
+    let (mut world, mut trainer) = started();
+    let Ok(Reply::Saved(checkpoint)) = world.call(&mut trainer, Request::Save) else { panic!() };
+    world.launches = None;
+    world.run(&mut trainer, "undone").unwrap();
+    let mut reader = world.client("reader");
+    let peek = Request::Peek("v".into(), Layout { dtype: DType::I64, shape: vec![4] }, Rows::Range(0..1));
+    world.agents[PARAMETER].stalled = Some(Vec::new());
+    let read = world.send(&mut reader, peek);
+    let restore = world.send(&mut trainer, Request::Restore(checkpoint.id));
+    world.wait(&trainer, restore).unwrap();
+    world.wake(PARAMETER);
+    assert!(matches!(world.wait(&reader, read), Err(Error::StepsLost(_))));
+}
+
+#[test]
 fn a_small_read_waits_for_the_record_of_a_step_only_if_it_sees_that_step() {
     for sees_step in [false, true] {
         let (mut world, mut trainer) = started();

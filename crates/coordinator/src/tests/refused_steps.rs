@@ -132,7 +132,6 @@ fn a_variable_that_a_compile_has_made_outlasts_a_step_that_fails() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: refused_call_keeps_the_variables_that_it_made")]
 fn a_step_that_fails_under_the_next_leader_leaves_no_variable() {
     let (mut world, mut client) = dropped();
     let (call, _) = launch(&mut world, &mut client, "bad");
@@ -148,5 +147,33 @@ fn a_step_that_fails_under_the_next_leader_leaves_no_variable() {
     world.pass(seconds(1));
     let again = world.take_launches().pop().unwrap();
     fail(&mut world, &client, (call, again));
+    assert!(!has_v(&world));
+}
+
+#[test]
+fn neither_the_next_leader_nor_old_disks_take_one_that_a_client_has_heard_of() {
+    for has_old_disks in [false, true] {
+        let (mut world, mut client) = dropped();
+        launch(&mut world, &mut client, "pending");
+        let disks = world.ledger.clone();
+        client_of(&mut world, "w", None, reading_v());
+        if has_old_disks {
+            world.resume(disks)
+        } else {
+            world.elect()
+        }
+        world.pass(seconds(5));
+        assert!(has_v(&world));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: refused_call_keeps_the_variables_that_it_made")]
+fn a_step_that_fails_after_another_session_has_listed_the_variables_leaves_none() {
+    let (mut world, mut client) = dropped();
+    let mut other = client_of(&mut world, "w", None, adding_to("other"));
+    let bad = launch(&mut world, &mut client, "bad");
+    world.call(&mut other, Request::Variables).unwrap();
+    fail(&mut world, &client, bad);
     assert!(!has_v(&world), "known issue: refused_call_keeps_the_variables_that_it_made");
 }

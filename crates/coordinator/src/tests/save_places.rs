@@ -1,8 +1,10 @@
 //! A save has one place in the order, whatever becomes of its connection or its leader.
 
-use stepwise_protocol::client::{CallId, Checkpoint, Error, Reply, Request};
+use stepwise_program::Placer;
+use stepwise_protocol::client::{CallId, Checkpoint, CompiledId, Error, Reply, Request};
 use stepwise_protocol::keeps::Keep;
 
+use super::sharing::adding_to;
 use super::world::{Client, World, seconds};
 
 pub fn named(name: &str, full: bool) -> Request {
@@ -116,6 +118,23 @@ fn one_that_is_sent_again_behind_its_sessions_drop_gets_its_first_answer() {
         world.wait(&keeper, drop).unwrap();
         assert_eq!(saved(send_again(&mut world, &mut keeper, call, save)), first);
     }
+}
+
+#[test]
+fn a_save_has_no_variable_that_its_session_makes_afterwards() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world.take_launches();
+    world.submit(&mut client, "a");
+    let save = world.send(&mut client, named("night", false));
+    let compile = Request::Compile(CompiledId(1), Box::new(adding_to("later")), Placer::Cost);
+    let compile = world.send(&mut client, compile);
+    world.pass(seconds(1));
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    let checkpoint = saved(world.wait(&client, save));
+    assert!(world.wait(&client, compile).is_ok());
+    let metadata = &world.ledger.workspaces.values().next().unwrap().metadata;
+    assert_eq!(metadata.find_checkpoint(&checkpoint.id).unwrap().variables.len(), 1);
 }
 
 #[test]

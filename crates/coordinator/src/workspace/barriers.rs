@@ -109,7 +109,7 @@ impl Workspace {
         let shards: usize = cx.metadata(self.id).catalog.values().map(|entry| entry.homes.len()).sum();
         cx.charge_work(self.id, 1 + shards);
         if may_see_variables(&request) {
-            self.plans.provisional_mut().keep_all();
+            self.plans.provisional_mut().keep_all(cx, self.id);
         }
         let outcome = self.outcome_of(cx, session, caller, request);
         if let Ok(Some(Reply::Losses(losses))) | Err(Error::StepsLost(losses)) = &outcome {
@@ -130,6 +130,10 @@ impl Workspace {
         caller: Caller,
         request: Request,
     ) -> Outcome {
+        if request == Request::EndRun && matches!(self.steps.earlier_effect(cx, session, caller), Ok(Some(_)))
+        {
+            return Ok(Some(Reply::Done));
+        }
         self.steps.check_run_of(cx, session)?;
         let state = cx.state(self.id);
         Ok(Some(match request {
@@ -205,6 +209,7 @@ impl Workspace {
                     cx.edit(self.id, Edit::BeginRun(run.into()));
                 }
                 cx.edit(self.id, Edit::EndRun(run.into()));
+                cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
                 self.durability.note_change();
                 Reply::Done
             }

@@ -31,7 +31,10 @@ impl Workspace {
     ) -> Result<Option<ConnectionId>, Error> {
         self.steps.check_attempt(cx, open)?;
         self.roll_back_if_session_is_ahead(cx, open)?;
-        self.steps.check_run(cx, &open.run)?;
+        // One that comes back may have ended its run itself, and have yet to hear so. Its other calls are refused.
+        if cx.state(self.id).sessions.get(open.session).is_none() {
+            self.steps.check_run(cx, &open.run)?;
+        }
         let silenced = self.steps.connection_of(open.session);
         if let Some(connection) = silenced {
             self.close(cx, open.session, connection);

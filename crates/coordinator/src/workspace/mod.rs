@@ -71,7 +71,7 @@ impl Workspace {
         Self {
             id,
             steps: Steps::new(cx, id),
-            plans: Plans::new(id),
+            plans: Plans::new(cx, id),
             snapshots: Snapshots::new(cx, id),
             shards: Shards::new(cx, id),
             monitor: Monitor::new(id),
@@ -122,7 +122,9 @@ impl Workspace {
         self.advance_shards(cx);
         let budget = self.budget();
         self.plans.refuse_compiles(cx, |cx, session, step| self.steps.check_undone_drops(cx, session, step));
-        let waits = self.plans.advance_compiles(cx, &mut self.shards, &mut self.durability, budget);
+        let is_behind_save = |session, caller| self.steps.has_save_before(session, caller);
+        let waits =
+            self.plans.advance_compiles(cx, &mut self.shards, &mut self.durability, budget, is_behind_save);
         self.note_waits(cx, waits);
         let is_open = |session| self.steps.connection_of(session).is_some();
         let waits = self.plans.first_values_mut().answer_upload_requests(cx, is_open);

@@ -169,7 +169,7 @@ impl Workspace {
             parcel,
         } = committed;
         self.accounts.note_commit(caller, cx.now);
-        self.plans.provisional_mut().keep_those_of(&planned.step);
+        self.plans.provisional_mut().keep_those_of(cx, self.id, &planned.step);
         let times = StepTimes { number, root: route.root, arrived, launched, recorded: cx.now };
         self.monitor.note_traced_outcome(key, Ok(()));
         let fetch = |position: usize| match &parcel {
