@@ -466,8 +466,9 @@ def test_rows_that_are_equal_by_chance_do_not_stop_a_folder_whose_files_expire(t
         assert session.read("seen").sum() == 12 * rows + sum(range(12))
 
 
-def test_the_search_for_repacked_rows_reads_little_of_the_new_files(cluster, folder):
-    """That is two of their 40 columns, and the first of their 50 row groups."""
+@pytest.mark.parametrize(("rows", "group", "share"), [(250_000, 5000, 1 / 8), (50_000, 10_000, 1 / 2)])
+def test_the_search_for_repacked_rows_reads_little_of_the_new_files(cluster, folder, rows, group, share):
+    """That is two of their 40 columns, and the first of their row groups."""
 
     def bytes_read():
         with open("/proc/self/io") as counts:
@@ -476,15 +477,15 @@ def test_the_search_for_repacked_rows_reads_little_of_the_new_files(cluster, fol
     random, names = np.random.default_rng(0), [f"x{at}" for at in range(40)]
     with cluster.session(folder.name) as session:
         for day in range(4):
-            table = pa.table({name: random.random(250_000, np.float32) for name in names})
-            pq.write_table(table, path := add(folder) / f"{day}.parquet", row_group_size=5000)
+            table = pa.table({name: random.random(rows, np.float32) for name in names})
+            pq.write_table(table, path := add(folder) / f"{day}.parquet", row_group_size=group)
             (folder / f"{day - 2}.parquet").unlink(missing_ok=True)
             before, g = bytes_read(), sw.Graph()
             data = sw.data.parquet(
                 g, "train", folder, dict.fromkeys(names, "float32"), 50_000, only_new=True, files_expire=True
             )
             sw.fit(session.compile(updates=g.variable("sum", ()).add(data.batch()["x0"].sum())), data)
-            assert not day or bytes_read() - before < path.stat().st_size / 8
+            assert not day or bytes_read() - before < path.stat().st_size * share
 
 
 def test_nor_without_only_new(session, folder):

@@ -36,3 +36,12 @@ def test_a_loop_may_raise_for_a_log_that_was_lost_just_before_it():
 )
 def test_a_loop_may_raise_for_nothing_else(fit, harm):
     assert not is_excused(fit, harm)
+
+
+@pytest.mark.parametrize(("second", "is_together"), [(21, True), (50, False)])
+def test_masters_must_have_been_down_together(second, is_together):
+    options, death = options_for(["bulk"]), HARM | {"kind": "death", "spares_shards": False}
+    harms = [death | {"nodes": [f"master-{at}"], "start": at, "end": at + 5} for at in (20, second)]
+    calls = [FINISHED, RAISED | {"start": 60, "end": 61}]
+    loops_outlast_faults(rules := Rules(options, calls, FaultLog(options, harms)))
+    assert bool(rules.violations) != is_together

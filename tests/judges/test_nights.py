@@ -8,7 +8,7 @@ from judge.workloads.nights.meaning import FACTOR
 
 MONDAY, TUESDAY = [7, 100, 100], [8, 250, 250]
 LOSS = {"generation": 1, "reason": "a shard"}
-OF_THE_SITE = ("life", "nodes", "procedure", "copied_by_hand", "fault", "erasure")
+OF_THE_SITE = ("life", "nodes", "procedure", "copied_by_hand", "fault", "erasure", "harm", "schedule")
 WEIGHTS = {"items": 1, "items/keys": 2}
 
 
@@ -54,6 +54,9 @@ def sound_record() -> dict[str, dict]:
     return calls | {
         "fault": fault | {"kind": "kill_holder", "may_lose": [1], "start": 1.9, "end": 17.8},
         "put_back": fault | {"kind": "put_back", "may_lose": [], "start": 17.8, "end": 19.9},
+        "schedule": {"op": "schedule", "left_out": [], "start": 0, "end": 0},
+        "harm": {"op": "harm", "kind": "death", "nodes": ["machine-0"], "spares_shards": False}
+        | {"start": 1.9, "end": 3},
         "erasure": {"op": "erasure", "is_stopped": False, "start": 17.9, "end": 19},
     }
 
@@ -109,6 +112,11 @@ def test_a_sound_record_passes():
         ("causes", "fault", {"may_lose": []}),
         ("errors", "told", {"losses": [LOSS | {"workspace": "evaluation-1"}]}),
         ("errors", "pause", {"outcome": "KeyConflict", "maybe": False}),
+        ("errors", "sizes", {"outcome": "OutcomeUnknown", "maybe": True}),
+        ("errors", "told", {"outcome": "SaveUnfinished", "maybe": True}),
+        ("causes", "told", {"outcome": "ResultExpired"}),
+        ("causes", "refused", {"message": "machine-1 cannot be reached"}),
+        ("work_resumes", "pause", {"op": "abandoned"}),
         ("bounded", "names", {"start": -28}),
         ("complete", "life", {"outcome": None}),
         ("work_resumes", "fault", {"resumed": False}),
@@ -119,6 +127,13 @@ def test_a_doctored_record_breaks_its_rule(rule, call, change):
     entries = sound_record()
     entries[call] |= change
     assert judged(entries) == [rule]
+
+
+def test_a_month_may_be_given_up_for_a_name_that_a_backup_took():
+    entries = sound_record()
+    entries["tuesday"] |= {"op": "undo", "outcome": "CheckpointError", "maybe": False}
+    entries["pause"] |= {"op": "abandoned"}
+    assert judged(entries) == []
 
 
 def test_a_short_run_keeps_the_promises(tmp_path):

@@ -15,6 +15,8 @@ from judge.checks.causes import AFTERMATH_SECONDS, Causes, Harm
 from judge.options import Options
 from judge.record import Record
 
+LEAST_PATIENCE_SECONDS = 10
+"""The leader fails no call until it has known for 12 s that a shard is out of reach."""
 DECLARED_AWAY = {"empty_store": True, "swap_store": True, "hang_store": True, "restart_store": False}
 """Whether each is total. Nobody knows just when a server that is started again begins to serve."""
 
@@ -47,6 +49,16 @@ class FaultLog:
     def is_struck(self, call: dict) -> bool:
         """Whether one of those did anything."""
         return any(fault["kind"] != "nothing" for fault in self.during(call))
+
+    def has_outlasted_patience(self, call: dict) -> bool:
+        """Whether it had waited, or one of those had lasted, for long enough that a call may be given up."""
+        since = min(it["start"] for it in [call, *self.during(call)])
+        return call["end"] - since >= LEAST_PATIENCE_SECONDS
+
+    def may_lose_small_fetches(self, call: dict) -> bool:
+        """The masters keep those for as long as they have their log."""
+        has_lost_log = any(it.kind == "disk" and it.start < call["end"] for it in self.harms)
+        return self.is_struck(call) and (has_lost_log or not self.causes)
 
     def lacks_the_store(self, call: dict) -> bool:
         return self.meets(call, self.away)

@@ -21,6 +21,11 @@ def loops_outlast_faults(rules: Rules) -> None:
 
 def _may_lose_log(faults: FaultLog, since: float, until: float) -> bool:
     """Whether several masters were down together, or lost their disks, at some time between those two."""
-    harms = (it for it in faults.harms if it.start < until and since < it.end)
-    down = {name for it in harms if it.kind in ("death", "disk") for name in it.nodes}
-    return sum(name.startswith("master") for name in down) > 1
+    harms = [
+        it for it in faults.harms if it.kind in ("death", "disk") and it.start < until and since < it.end
+    ]
+
+    def masters_down(at: float) -> set[str]:
+        return {name for it in harms if it.is_felt(at, at) for name in it.nodes if name.startswith("master")}
+
+    return any(len(masters_down(it.start)) > 1 for it in harms)

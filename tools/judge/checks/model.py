@@ -61,6 +61,19 @@ class Model(Rules):
     def run(self) -> None:
         """Applies the rules that no other workload has."""
 
+    def passing_errors(self, changes: bool, saves: bool, is_patient: bool) -> Outcomes:
+        """Each needs a fault, and a harm to any machine that it blames. Only a change can be left in doubt.
+
+        A call that `is_patient` waits a short fault out.
+        """
+
+        def has_cause(call: dict) -> bool:
+            has_waited = not is_patient or self.faults.has_outlasted_patience(call)
+            return self.faults.is_struck(call) and self.has_a_harm(call) and has_waited
+
+        errors = ["Unavailable"] + ["OutcomeUnknown"] * changes + ["SaveUnfinished"] * saves
+        return dict.fromkeys(errors, has_cause)
+
     def has_a_harm(self, call: dict) -> bool:
         """Whether a harm accounts for its outcome, if that needs one."""
         return id(call) not in self._unharmed

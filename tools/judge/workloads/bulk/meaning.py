@@ -1,5 +1,6 @@
 """What the calls mean. It replays every state that a client saw, also those that were undone."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from functools import cached_property
@@ -13,8 +14,9 @@ from judge.record import is_ok
 
 from . import model
 
-CALLS = ("step", "read", "save", "acknowledge", "compile")
-FOR_A_FAULT = ("Unavailable", "OutcomeUnknown", "SaveUnfinished", "ResultExpired", "StepsLost")
+CALLS = ("step", "read", "save", "acknowledge", "compile", "move")
+LOSE_NO_FETCH = ("nothing", "cut_holder_from_clients", "cut_worker_from_clients")
+"""A client that cannot reach an agent gets the same results by way of the leader."""
 FOR_THE_STORE = ("CheckpointError", "LaunchError")
 """The second is that of `stepwise export`."""
 FIRST = 1
@@ -28,17 +30,22 @@ class Meaning(Model):
 
     def outcomes(self, call: dict) -> Outcomes:
         """`run` judges the loops and the survey."""
-        if call["op"] not in (*CALLS, "move", "stored"):
+        if (op := call["op"]) not in (*CALLS, "stored"):
             return freely(call["outcome"])
         return {
             **freely("ok"),
-            **dict.fromkeys(FOR_A_FAULT, self.faults.during),
+            **self.passing_errors(op not in ("read", "stored"), op == "save", op in ("step", "read", "save")),
+            **({"ResultExpired": self.may_lose_fetches} if op == "step" else {}),
+            "StepsLost": self.faults.during,
             **dict.fromkeys(FOR_THE_STORE, self.faults.lacks_the_store),
             "PlacementError": self.faults.has_nowhere_to_go,
         }
 
+    def may_lose_fetches(self, call: dict) -> bool:
+        return any(it["kind"] not in LOSE_NO_FETCH for it in self.faults.during(call))
+
     def rollbacks(self) -> list[dict]:
-        return self.of(*CALLS, "move", "stored", outcome="StepsLost")
+        return self.of(*CALLS, "stored", outcome="StepsLost")
 
     @cached_property
     def workspaces(self) -> list["Workspace"]:
@@ -88,6 +95,11 @@ class Workspace:
         self.attempts = defaultdict(list)
         for call in (it for it in self.calls if it["op"] == "step"):
             self.attempts[call["token"]].append(call)
+        self.undoings = defaultdict(list)
+        """When clients were told that the step with each key was undone."""
+        for call in self.calls:
+            for key in (key for loss in call.get("losses", ()) for key in loss["keys"]):
+                self.undoings[key].append(call["end"])
 
     def link(self, chain: int, token: int) -> int:
         self.parents[child := model.after(chain, token)] = chain, token
@@ -137,6 +149,7 @@ class Workspace:
             else:
                 unnamed.append((call, model.rows_of(call["seed"])))
         ends = np.array([call["end"] for call, _ in unnamed])
+        starts = np.array([call["start"] for call, _ in unnamed])
         least = np.array([self.confirmed_before(call) for call, _ in unnamed])
         table, sums = np.zeros((model.ROWS, model.WIDTH), "int64"), np.zeros(model.ROWS, "int64")
         todo = [(FIRST, 1)]
@@ -158,7 +171,8 @@ class Workspace:
             for call in named[chain]:
                 rows = table[model.feeds_of(call["token"])["ids"]] if "token" in call else table
                 call["saw"] += [chain] * (model.mark(rows) == call["rows"])
-            for index in np.flatnonzero((born < ends) & (least <= self.last_that_stands(chain))):
+            is_current = (born < ends) & (starts <= self.known_gone(chain))
+            for index in np.flatnonzero(is_current & (least <= self.last_that_stands(chain))):
                 call, rows = unnamed[index]
                 if not call["saw"] and sums[rows].sum() == call["rows"][0]:
                     call["saw"] += [chain] * (model.mark(table[rows]) == call["rows"])
@@ -171,6 +185,15 @@ class Workspace:
             self.require("saved", self.trunk.get(call["chain"], -1) >= call["step"], call)
         for call in (it for it in self.answered("read") if "chain" in it and it["saw"]):
             self.require("fresh", self.last_that_stands(call["chain"]) >= self.confirmed_before(call), call)
+            self.require("fresh", call["start"] <= self.known_gone(call["chain"]), call)
+
+    def known_gone(self, chain: int) -> float:
+        """When a client first heard that a state was undone, if its step was not submitted again."""
+        if chain in self.trunk:
+            return math.inf
+        _, token = self.parents[chain]
+        told = min(self.undoings[str(token)], default=math.inf)
+        return math.inf if any(it["start"] > told for it in self.attempts[token]) else told
 
     def confirmed_before(self, call: dict) -> int:
         ends, steps = self.standing

@@ -11,7 +11,6 @@ from judge.record import is_ok
 
 from .model import Recipe, Reference
 
-FOR_A_FAULT = ("Unavailable", "OutcomeUnknown", "SaveUnfinished", "ResultExpired")
 BOUNDED = ("step", "save", "restore", "acknowledge", "weights")
 
 
@@ -61,7 +60,8 @@ class Meaning(Model):
     def outcomes(self, call: dict) -> Outcomes:
         return {
             **freely("StepFailed" if call.get("is_bad") else "ok", "StepsLost"),
-            **dict.fromkeys(FOR_A_FAULT, self.faults.is_struck),
+            **self.passing_errors(changes=True, saves=call["op"] != "step", is_patient=False),
+            "ResultExpired": self.faults.may_lose_small_fetches,
             "PlacementError": self.faults.has_nowhere_to_go,
             "CheckpointError": self.faults.lacks_the_store,
         }

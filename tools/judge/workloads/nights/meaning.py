@@ -12,7 +12,9 @@ LOOPS_KEPT = 7
 PRIME, FACTOR = 2**31 - 1, 48_271
 BOUNDED = ("step", "save", "named_save", "keep", "release", "names", "restore", "acknowledge", "sizes")
 LOADING = ("restore", "restored", "fork", "forked", "export", "delta", "evaluate", "keep")
-FOR_A_FAULT = ("Unavailable", "Overloaded", "OutcomeUnknown", "SaveUnfinished", "StepsLost", "ResultExpired")
+READS = ("names", "sizes", "night", "export", "delta")
+LOOPS = ("fit", "refit", "meddled_loop")
+SAVES = ("save", "named_save", "keep", "grow", "evaluate", "evaluate_in_loop", *LOOPS)
 ABSENT, ANY = "absent", "any"
 """What a name may stand for, beside a state: nothing that loads, or whatever a step in doubt left."""
 
@@ -76,15 +78,17 @@ class Meaning(Model):
 
     def outcomes(self, call: dict) -> Outcomes:
         """A client's own crash is no error, and the rules for names judge the errors about those."""
-        outcome = call["outcome"]
+        op, outcome = call["op"], call["outcome"]
         if outcome in ("ok", "Crash") or is_about_a_name(call):
             return freely(outcome)
         if outcome == "StepsLost":
             is_own = all(it["workspace"] in (call["workspace"], call.get("fork")) for it in call["losses"])
-            return freely(outcome) if is_own or call["op"] == "warm" else {}
+            return freely(outcome) if is_own or op == "warm" else {}
         return {
             **(freely(outcome) if self.may_be_erased(call, only_stopped=True) else {}),
-            **dict.fromkeys(FOR_A_FAULT, self.faults.is_struck),
+            **self.passing_errors(op not in READS, op in SAVES, is_patient=False),
+            **({} if op in READS else {"ResultExpired": self.faults.may_lose_small_fetches}),
+            "Overloaded": self.faults.is_struck,
             "CheckpointError": self.may_lack_a_checkpoint,
         }
 
@@ -173,7 +177,7 @@ class Meaning(Model):
             if call["serial"] and not is_erased:
                 self.require("keyed_tables", call["got"] == call["serial"], call)
         for call in self.of("abandoned"):
-            self.require("work_resumes", self.may_be_erased(call), call)
+            self.require("work_resumes", self.may_be_given_up(call), call)
         for call in self.answered("warm"):
             if not self.may_be_erased(call, only_stopped=True):
                 self.require("warm_starts", call["got"] == call["source"], call)
@@ -183,6 +187,14 @@ class Meaning(Model):
             self.require("each_batch_once", call["after"][0] == call["before"][0] + call["steps"], call)
             if call.get("is_written"):
                 self.require("loops_tell_of_lost_writes", call["after"][1] == call["number"], call)
+
+    def may_be_given_up(self, month: dict) -> bool:
+        """Live shards outlast a backup, which then costs only later names, and saves until it is back."""
+        last = [it for it in self.calls if it["client"] == month["client"] and it["end"] < month["end"]][-1]
+        is_needed = last["op"] == "undo" or self.faults.meets(last, self.erasures)
+        return self.may_be_erased(
+            month, only_stopped=not (is_needed and last["outcome"] == "CheckpointError")
+        )
 
     def ends_of_loops(self, workspace: str) -> None:
         loops = self.of("meddled_loop", workspace=workspace)
