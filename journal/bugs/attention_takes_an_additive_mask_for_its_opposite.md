@@ -6,8 +6,8 @@
 
 **Cause.** `_attention` in `layers.py` casts any mask to booleans.
 
-**Fix.** A mask of numbers fails the step unless it has some ones, and otherwise zeroes. One of zeroes alone could mean everywhere or nowhere. To refuse all floats would have broken `np.tri` and other ordinary masks.
+**Fix.** A mask with numbers other than 0 and 1 fails the step, as does a fixed array of zeroes. To refuse all floats would have broken `np.tri` and other ordinary masks. A fed mask of zeroes means nowhere, as documented, so an additive one fails only at its first step that masks anything. [We first refused that too](attention_mask_of_zeroes_and_ones_fails_on_an_empty_share.md).
 
-**Cost.** A step with a mask of numbers has one more check. One in which no query may look anywhere must use booleans.
+**Cost.** A step with a mask of numbers has one more check.
 
 **Test.** `tests/graph/test_nothing_lost_in_silence.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** `Hash.is_fixed` in `_graph/hashed_tables.py` takes any bare remainder other than the table's rows for one that stays as it is when they grow.
 
-**Fix.** If every remainder of a table is `k + x % n`, with `k + n` its rows and `k < n`, it is a hash that reserves `k` rows, as a hashed column's is. So `grow` and `"repeat"` also find the reserve by themselves. They used to repeat the padding row, and give ids other rows.
+**Fix.** If every remainder of a table is `k + x % n`, with `k + n` its rows and `k < n`, it is a hash that reserves `k` rows, as a hashed column's is. A cast or a reshape may come between the two, which a first fix missed. So `grow` and `"repeat"` also find the reserve by themselves. They used to repeat the padding row, and give ids other rows.
 
 **Cost.** Such a table can gain rows only as a hashed one can.
 

@@ -167,7 +167,7 @@ def attention(
 
     `mask` broadcasts to (..., queries, keys), and is true where a query may look. With `causal`, none looks
     past its own position. A query that may look nowhere gives zeroes. A mask is never added to the scores:
-    one of numbers fails the step unless it has some ones, and otherwise zeroes.
+    one with numbers other than 0 and 1 fails the step, as does an array of zeroes.
     """
     return _attention(query, key, value, mask, causal, scale, is_interleaved=False)
 
@@ -204,10 +204,13 @@ def _as_mask(given: Any) -> sw.Tensor:
     if mask.dtype.kind == "b":
         return mask
     looks = mask == 1
-    is_clear = (looks | (mask == 0)).all() & (looks.any() | (sw.size(mask) == 0))
+    is_clear = looks | (mask == 0)
+    if not isinstance(given, sw.Tensor):
+        # Zeroes alone are right for a batch of empty histories, but hardly for every step.
+        is_clear &= looks.any()
     message = (
-        "attention's mask has numbers other than 0 and 1, or only 0, so it may be one to add to the scores. "
-        "Pass booleans that are true where a query may look: for such a mask, that is mask == 0"
+        "attention's mask has numbers other than 0 and 1, or is fixed at 0, so it may be one to add to the "
+        "scores. Pass booleans that are true where a query may look: for such a mask, that is mask == 0"
     )
     return sw.check(is_clear, message, looks)
 

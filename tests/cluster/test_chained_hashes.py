@@ -82,3 +82,19 @@ def test_a_variable_that_is_only_named_after_a_dataset_starts_warm(path):
         monday.write(declare(None), 90)
         monday.save()
         assert tuesday.read(declare(sw.init.warm("monday"))) == 90
+
+
+@pytest.mark.parametrize("dtype", ["int64", "float32"])
+@pytest.mark.parametrize(
+    "pick", [lambda x: x[:, 1], lambda x: x[:, -2:-1][:, 0], lambda x: x[:, 1:][:, [0]].ravel()]
+)
+def test_a_table_is_held_to_its_own_column_of_a_matrix(path, dtype, pick):
+    def ids(a, b):
+        return sw.replicate(lambda x: pick(x).astype("int64"), 2)(sw.stack([b, a, b], axis=1).astype(dtype))
+
+    with sw.serial() as session:
+        before = look_up(session, path, "one", 1000, 1000, ids)
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            look_up(session, path, "two", 1000, 999, ids)
+        session.grow("table", 2)
+        assert look_up(session, path, "three", 2000, 2000, ids) == before

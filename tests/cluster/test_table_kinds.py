@@ -241,7 +241,7 @@ def test_a_table_with_a_padding_row_takes_the_remainder_that_it_has_grown_to(nig
     def rows(session, count, length=None, init=None):
         g = sw.Graph(init=init)
         table = g.variable("t", (length or 1 + count, 4), init=sw.init.normal(std=1))
-        found = table[1 + g.input("ids", (None,), "int64") % count]
+        found = table[1 + (g.input("ids", (None,), "int64") % count).astype("int32")[:, None]]
         return session.compile(found).run({"ids": [5, 1700, 99999]}).value.tolist()
 
     (old, new), warm = nights, None

@@ -38,9 +38,11 @@ def test_a_mask_that_may_be_meant_to_be_added_fails_the_step(session, dtype, cau
     )
     step = session.compile(sw.nn.attention(0 * x, x, x, mask, causal=causal))
     np.testing.assert_allclose(step.run({mask: looks}).value.ravel(), [2, 3, 4])
-    for additive in np.where(looks, 0, -np.inf if dtype == "float32" else -10_000), 0 * looks:
-        with pytest.raises(sw.StepFailed, match="mask == 0"):
-            step.run({mask: additive})
+    assert not step.run({mask: 0 * looks}).value.any()
+    with pytest.raises(sw.StepFailed, match="mask == 0"):
+        step.run({mask: np.where(looks, 0, -np.inf if dtype == "float32" else -10_000)})
+    with pytest.raises(sw.StepFailed, match="mask == 0"):
+        session.compile(sw.nn.attention(x, x, x, np.zeros((3, 3), dtype), causal=causal)).run()
 
 
 @pytest.mark.parametrize(
@@ -88,3 +90,11 @@ def test_arrows_booleans_can_be_fed_unless_one_is_null(session):
     assert step.run({"x": pa.array([True, False])}).value.tolist() == [False, True]
     with pytest.raises(sw.StepFailed, match="input 'x'"):
         step.run({"x": pa.array([True, None])})
+
+
+def test_a_scan_over_no_rows_keeps_the_lengths_of_its_rows(session):
+    x = sw.Graph().input("x", (None, None))
+    doubled = sw.replicate(lambda x: sw.scan(lambda _, row: (None, 2 * row), None, x)[1], 3)(x)
+    step = session.compile([doubled, sw.grad(doubled.sum(), x)])
+    for rows in 0, 2:
+        np.testing.assert_array_equal(step.run({x: np.ones((rows, 5))}).value, np.full((2, rows, 5), 2))

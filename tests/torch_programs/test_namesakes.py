@@ -52,3 +52,12 @@ def test_a_parameter_that_two_modules_share_is_not_trained_apart():
     sw.optim.SGD(1).minimize(one + other)
     with pytest.raises(sw.GraphError, match="trained apart"):
         sw.optim.SGD(1).minimize(two + other)
+
+
+def test_a_call_during_which_a_parameter_was_frozen_does_not_train_it():
+    variable, _, result = load(sw.Graph(), tensor := SimpleNamespace(requires_grad=False))
+    variable._note_use(result._node, result._node + 1)
+    tensor.requires_grad = True
+    sw.optim.SGD(1).minimize(variable * 2)
+    with pytest.raises(sw.GraphError, match="thawed"):
+        sw.optim.SGD(1).minimize(result)

@@ -144,3 +144,46 @@ def test_a_table_that_two_modules_share_is_not_trained_apart():
     query, item = (sw.torch.load(nn.Sequential(shared, nn.Linear(2, 2)), IDS, g, prefix=it) for it in "qi")
     with pytest.raises(sw.GraphError, match="trained apart"):
         trained_by((query(IDS) * item(IDS)).sum())
+
+
+def test_a_call_during_which_a_weight_was_frozen_does_not_train_it():
+    model = sw.torch.load(module := Ranker(), IDS, sw.Graph())
+    module.items.requires_grad_(False)
+    loss = model(IDS).sum()
+    module.items.requires_grad_(True)
+    with pytest.raises(sw.GraphError, match="thawed"):
+        trained_by(loss)
+    assert "items.weight" in trained_by(model(IDS).sum())
+
+
+def test_a_parameter_that_is_replaced_is_followed_unless_that_ties_it():
+    model = sw.torch.load(
+        module := nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 2)), x := torch.ones(3, 2), sw.Graph()
+    )
+    module[0].weight = nn.Parameter(module[0].weight.data, requires_grad=False)
+    assert trained_by(model(x).sum()) == set(model.variables) - {"0.weight"}
+    module[1].weight = module[0].weight
+    with pytest.raises(sw.torch.UnsupportedModel, match="tied"):
+        model(x)
+
+
+@pytest.mark.parametrize("assign", [False, True])
+def test_a_module_from_the_meta_device_can_be_called_once_it_has_its_weights(assign):
+    with torch.device("meta"):
+        module = Ranker()
+    model = sw.torch.load(module, IDS, sw.Graph())
+    with sw.serial() as session:
+        (module if assign else module.to_empty(device="cpu")).load_state_dict(
+            model.state_dict(session), assign=assign
+        )
+        found = session.compile(model(IDS, training=False)).run().value
+    np.testing.assert_allclose(found, module(IDS).detach(), atol=1e-5)
+
+
+def test_an_id_is_not_rounded_by_an_example_of_floats():
+    module, g = Function(lambda x, time: x[:, 0].long() % 2 + time.log()), sw.Graph()
+    model = sw.torch.load(module, (torch.ones(3, 2), torch.ones(3)), g)
+    step = sw.serial().compile(model(g.input("x", (None, 2), "int64"), g.input("time", (None,), "int64")))
+    step.run({"x": [[2**24, 0]], "time": [2**40 + 1]})
+    with pytest.raises(sw.StepFailed, match="rounded in float32"):
+        step.run({"x": [[2**24 + 1, 0]], "time": [1]})

@@ -173,15 +173,22 @@ impl PyGraph {
         names: BTreeMap<PyValue, String>,
         through_hashes: bool,
     ) -> (bool, BTreeSet<Remainder>, BTreeSet<PyValue>) {
-        let mut pending = row_ids(&self.graph, VariableRef(variable));
+        let mut pending =
+            Vec::from_iter(row_ids(&self.graph, VariableRef(variable)).into_iter().map(|ids| (ids, None)));
         let (mut seen, mut has_hash, mut moduli) = (BTreeSet::new(), false, BTreeSet::new());
-        let mut offsets = BTreeMap::new();
+        let (mut offsets, mut integers) = (BTreeMap::new(), BTreeSet::new());
         let is_named = |op: &Op, name: &str| matches!(op, Op::Pure(pure) if pure.name() == name);
-        while let Some(Value { node: id, output }) = pending.pop() {
-            let node = self.graph.node(id);
-            if !node.outputs[output as usize].dtype.is_integer() || !seen.insert((id.0, output)) {
+        while let Some((value @ Value { node: id, output }, columns)) = pending.pop() {
+            let (node, dtype) = (self.graph.node(id), self.graph.type_of(value).dtype);
+            if dtype == stepwise_tensor::DType::Bool || !seen.insert(((id.0, output), columns)) {
                 continue;
             }
+            let sources = crate::columns::sources(&self.graph, value, columns);
+            if !dtype.is_integer() {
+                pending.extend(sources);
+                continue;
+            }
+            integers.insert((id.0, output));
             if is_named(&node.op, "add") {
                 for (term, other) in [(node.inputs[0], node.inputs[1]), (node.inputs[1], node.inputs[0])] {
                     if let Op::Pure(Pure::Constant(number)) = &self.graph.node(other.node).op
@@ -189,7 +196,7 @@ impl PyGraph {
                             stepwise_tensor::kernels::cast(number, stepwise_tensor::DType::I64)
                         && let [number] = *number.values::<i64>()
                     {
-                        offsets.insert(term.node, number);
+                        offsets.insert(crate::columns::before_moves(&self.graph, term).node, number);
                     }
                 }
             }
@@ -208,18 +215,18 @@ impl PyGraph {
             match &node.op {
                 op if is_named(op, "hash") => {
                     has_hash = true;
-                    pending.extend(node.inputs.iter().filter(|_| through_hashes));
+                    pending.extend(sources.into_iter().filter(|_| through_hashes));
                 }
                 Op::Pure(Pure::Dim { .. } | Pure::ReadBatch(_))
                 | Op::Lookup(_)
                 | Op::FindKeys(_)
                 | Op::AbsentKeys(_) => {}
-                _ => pending.extend(&node.inputs),
+                _ => pending.extend(sources),
             }
         }
         let with_offset =
             |(id, count, of, is_bare)| (count, of, is_bare, offsets.get(&id).copied().unwrap_or(0));
-        (has_hash, moduli.into_iter().map(with_offset).collect(), seen)
+        (has_hash, moduli.into_iter().map(with_offset).collect(), integers)
     }
 
     /// See [`Graph::set_role`].

@@ -1,5 +1,6 @@
 //! `stepwise._core`: the private extension module behind the Python package.
 
+mod columns;
 mod convert;
 mod data;
 mod graph;

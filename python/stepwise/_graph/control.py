@@ -91,8 +91,8 @@ def scan(
 
     Each of these is any structure of tensors, or None, and no shape may change from row to row. Without `xs`,
     `length` says how many times to run. With `reverse` it starts at the last row, and each `y` stays in the
-    row of its `x`. With no rows, a length of `y` that varies is 0. What depends on neither the carry nor
-    `x` is computed once, before the loop.
+    row of its `x`. With no rows, a length of `y` that depends on values is 0. What depends on neither the
+    carry nor `x` is computed once, before the loop.
 
     `table[ids]` reads only those rows and has a sparse gradient, as it does outside. The exceptions are ids
     that need a lookup whose rows decide its own later ids, ids whose shape may change, and a lookup in

@@ -81,6 +81,8 @@ def grad_or_none(y: Tensor, xs: Sequence[Tensor]) -> list[Gradient | None]:
         raise graph_error("grad", "it needs a tensor of some graph, such as an input or g.constant(...)")
     for x in xs:
         nodes.refuse_if_outlined(x, [nodes.value(y)[0]], "grad")
+        if isinstance(x, sw.Variable):
+            x._refuse_if_thawed(y)
     found = nodes.native.gradients(nodes.value(y), [nodes.value(x) for x in xs], nodes.scope, user_line())
     gradients: list[Gradient | None] = []
     for x, values in zip(xs, found, strict=True):

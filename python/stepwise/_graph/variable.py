@@ -44,8 +44,8 @@ class Variable(Tensor):
     """
 
     __slots__ = (
-        "_changes", "_disputed_at", "_index", "_original", "_refusal", "_role", "_trainable", "copies",
-        "name", "origin", "shards",
+        "_changes", "_disputed_at", "_frozen_uses", "_index", "_original", "_refusal", "_role", "_trainable",
+        "copies", "name", "origin", "shards",
     )  # fmt: skip
 
     shape: tuple[int, ...]
@@ -78,6 +78,8 @@ class Variable(Tensor):
         self._trainable, self.origin = trainable, origin
         self._original: Any = None
         """The PyTorch parameter whose `requires_grad` stands for `trainable`, until that is set."""
+        self._frozen_uses: list[tuple[int, int]] = []
+        """The nodes of each call of its module during which that was frozen."""
         self._disputed_at: str | None = None
         """Where it was declared again with another `trainable`."""
         self._changes: list[Change] = []
@@ -97,6 +99,20 @@ class Variable(Tensor):
     def _is_frozen(self) -> bool:
         """Whether PyTorch gives it no gradient, so that an optimizer leaves it alone even if it is listed."""
         return self._original is not None and not self._original.requires_grad
+
+    def _note_use(self, first: int, end: int) -> None:
+        if self._is_frozen():
+            self._frozen_uses.append((first, end))
+
+    def _refuse_if_thawed(self, y: Tensor) -> None:
+        """PyTorch would give it no gradient through those calls, and here nothing stops one."""
+        is_thawed = self._frozen_uses and self._original is not None and not self._is_frozen()
+        if is_thawed and any(self._nodes.native.uses([], [self._nodes.value(y)[0]], self._frozen_uses)):
+            raise graph_error(
+                f"gradient of {self.name!r}",
+                "it was frozen during a call that the loss uses, and has been thawed since. Call the model "
+                "again. To leave it out, list the variables to train, or minimize while it is frozen",
+            )
 
     def _is_to_train(self) -> bool:
         """`trainable`, unless its declarations disagree."""

@@ -155,16 +155,33 @@ class Model:
         has_gradient = torch.is_grad_enabled()
 
         def add(*given: Any) -> list[Any]:
+            first = len(self.graph._nodes.native)
             outputs = self._by_key.add(self._calls.add, *given)
+            for variable in self.variables.values() if has_gradient else ():
+                variable._note_use(first, len(self.graph._nodes.native))
             return outputs if has_gradient else list(map(_without_gradient, outputs))
 
         is_modules_own = "training" in inspect.signature(self._module.forward).parameters
         mode = self._training if is_modules_own else kwargs.pop("training", self._training)
         with _TRACING:
             self._claims.check_call()
-            self._tracer.follow_changes()
+            self._follow_changes()
             with in_mode(self._module, mode), self._halves.widened(), torch.inference_mode(False):
                 return self._tracer.call(args, kwargs, add, bool(self.keyed))
+
+    def _follow_changes(self) -> None:
+        from stepwise.torch._half_tables import HalfTables
+
+        before = {name: it.tensor for name, it in self._tracer.weights.items()}
+        self._tracer.follow_changes()
+        replaced = {
+            name: it.tensor for name, it in self._tracer.weights.items() if it.tensor is not before[name]
+        }
+        for name, tensor in replaced.items():
+            if self.variables[name]._original is before[name]:
+                self.variables[name]._original = tensor
+        if replaced:
+            self._halves = HalfTables(self._module)
 
     def train(self, mode: bool | None = True) -> Model:
         """Makes later calls train or evaluate in every part, as in PyTorch, without changing the module.

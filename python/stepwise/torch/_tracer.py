@@ -27,9 +27,9 @@ from stepwise.torch._capture.gradients import fused_optimizers
 from stepwise.torch._capture.patches import uncollected
 from stepwise.torch._capture.script import script_state
 from stepwise.torch._capture.state import in_mode
-from stepwise.torch._formulas import formulas
+from stepwise.torch._formulas import carriers_of_integers, formulas
 from stepwise.torch._program import Program, UnsupportedModel
-from stepwise.torch._translate.calls import conformed
+from stepwise.torch._translate.calls import conformed, unrounded
 from stepwise.torch._translate.rules import Context
 from stepwise.torch._translate.rules.embeddings import TABLE_OPERATIONS
 from stepwise.torch._translate.translator import accepts, translate
@@ -101,9 +101,27 @@ class Tracer:
         ):
             reason = f"the layers that have the weights {new!s:.300} have changed since it was loaded"
             raise UnsupportedModel([f"{reason}: load it again, in a new graph"])
+        self._follow_replaced_weights()
         if changed or tracked != self._tracked():
             self._exports, self._checked, self._compared, self._orders = [], {}, set(), set()
             self._seen = Attributes(self._module), self._tracked()
+
+    def _follow_replaced_weights(self) -> None:
+        """`to_empty` and `load_state_dict(assign=True)` put other tensors in the same layers."""
+        held = {
+            name: getattr(part, name.rpartition(".")[2])
+            for name, part in self._owners.items()
+            if name in self.weights
+        }
+        if len(set(map(id, held.values()))) < len(held):
+            raise UnsupportedModel(
+                ["weights have been tied since it was loaded: load it again, in a new graph"]
+            )
+        for name, tensor in held.items():
+            old = self.weights[name].tensor
+            # A table by key that is being served has another kind, and a constant must keep its values.
+            if type(tensor) is type(old) and tensor.shape == old.shape and name not in self._foldable:
+                self.weights[name] = self.weights[name]._replace(tensor=tensor)
 
     def _tracked(self) -> list[bool]:
         return [it.tensor.requires_grad for it in self.weights.values()]
@@ -118,6 +136,9 @@ class Tracer:
         """The module's results, around the outputs that `add` gives for the right program and flat inputs."""
         flattener, given = Flattener(), dict(bind(self._module, args, kwargs).arguments)
         arguments = flattener.flatten(given, self._example)
+        originals = flattener.tensors = [
+            sw.asarray(to_array(x) if torch.is_tensor(x) else x) for x in flattener.tensors
+        ]
         flattener.tensors = [
             _conformed(*it, has_keys) for it in zip(flattener.tensors, flattener.examples, strict=True)
         ]
@@ -128,6 +149,8 @@ class Tracer:
             self._refuse_if_order_matters(exported, Flattener(keeps_order=True).flatten(given, self._example))
         self._folded.update(exported.program.folded)
         program = self._checking_short_lengths(exported, arguments, flattener.specs())
+        for at in carriers_of_integers(program):
+            flattener.tensors[at] = unrounded(originals[at], flattener.tensors[at])
         return rebuild(exported.results, add(program, flattener.tensors))
 
     def _refuse_if_order_matters(self, exported: Exported, arguments: Any) -> None:
@@ -325,6 +348,5 @@ def _with_varying_batch(spec: Spec) -> Spec:
     return Spec(spec.dtype, shape, tuple(axis == 0 for axis in range(len(shape))))
 
 
-def _conformed(given: Any, example: torch.Tensor | None, may_be_keys: bool) -> sw.Tensor:
-    x = sw.asarray(to_array(given) if torch.is_tensor(given) else given)
+def _conformed(x: sw.Tensor, example: torch.Tensor | None, may_be_keys: bool) -> sw.Tensor:
     return x if example is None else conformed(x, np.dtype(dtype_name(example.dtype)), may_be_keys)

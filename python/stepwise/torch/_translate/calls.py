@@ -184,6 +184,14 @@ def conformed(x: sw.Tensor, wanted: np.dtype, may_be_keys: bool) -> sw.Tensor:
     return checked((narrow := x.astype(wanted)) == x, message, narrow)
 
 
+def unrounded(given: sw.Tensor, x: sw.Tensor) -> sw.Tensor:
+    """`x`, which is an argument in the example's type, behind a check that it has any integers exactly."""
+    if given.dtype.kind != "i" or x.dtype.kind != "f":
+        return x
+    message = f"an id is rounded in {x.dtype}, the type of the module's example: make that {given.dtype}"
+    return checked(x.astype(given.dtype) == given, message, x)
+
+
 def _after(checks: Sequence[sw.Tensor], x: sw.Tensor) -> sw.Tensor:
     for check in checks:
         x = sw.check(check, "a check of the module failed", x)

@@ -51,20 +51,28 @@ pub(super) struct Checked {
     cost_ns: f64,
 }
 
-impl Body {
-    pub(crate) fn new(source: Source) -> std::result::Result<Self, GraphError> {
+impl Source {
+    /// Its nodes, with the types that follow from these for its parameters.
+    fn graph(&self, parameters: &[TensorType]) -> std::result::Result<Graph, GraphError> {
         let mut graph = Graph::default();
         let parameter = |ty: &TensorType| {
             graph.add(Op::Input { name: String::new(), ty: ty.clone() }, &[], Context::default())
         };
-        source.parameters.iter().map(parameter).try_for_each(|added| added.map(drop))?;
-        for Line { op, inputs, origin } in &source.lines {
+        parameters.iter().map(parameter).try_for_each(|added| added.map(drop))?;
+        for Line { op, inputs, origin } in &self.lines {
             graph.add(
                 Op::Pure(op.clone()),
                 inputs,
                 Context { origin: origin.clone(), ..Context::default() },
             )?;
         }
+        Ok(graph)
+    }
+}
+
+impl Body {
+    pub(crate) fn new(source: Source) -> std::result::Result<Self, GraphError> {
+        let graph = source.graph(&source.parameters)?;
         let is_right = |(&result, ty): (&Value, &TensorType)| {
             graph.contains(result) && graph.type_of(result).may_equal(ty) && *ty == ty.freed()
         };
@@ -102,6 +110,22 @@ impl Body {
     /// The types that it takes.
     pub fn parameters(&self) -> &[TensorType] {
         &self.0.source.parameters
+    }
+
+    /// The shapes that it would give for arguments of these types. A length that only running it could show is 0.
+    pub(super) fn shapes_for(&self, arguments: &[TensorType]) -> Vec<Vec<usize>> {
+        let Source { results, types, .. } = &self.0.source;
+        let varies = types.iter().flat_map(|ty| &ty.dims).any(|dim| dim.known().is_none());
+        let graph = varies.then(|| self.0.source.graph(arguments).ok()).flatten();
+        let shape = |(&result, ty): (&Value, &TensorType)| {
+            let inferred = |axis: usize| graph.as_ref()?.type_of(result).dims.get(axis)?.known();
+            ty.dims
+                .iter()
+                .enumerate()
+                .map(|(axis, dim)| dim.known().or(inferred(axis)).unwrap_or(0))
+                .collect()
+        };
+        results.iter().zip(types).map(shape).collect()
     }
 
     /// The types that it gives.

@@ -278,11 +278,16 @@ impl Scanning {
             self.record(row, results)?;
         }
         if self.rows == 0 {
-            let empty = |ty: &TensorType| {
-                let row = ty.dims.iter().map(|dim| dim.known().unwrap_or(0));
-                Tensor::zeros(ty.dtype, &std::iter::once(0).chain(row).collect::<Vec<_>>())
-            };
-            self.stacks = self.op.body.types()[self.op.carries..].iter().map(empty).collect::<Result<_>>()?;
+            let rows = self.sequences.iter().map(|x| TensorType::fixed(x.dtype(), x.row_shape()));
+            let fixed = self.fixed.iter().map(TensorType::of);
+            let shapes = self
+                .op
+                .body
+                .shapes_for(&Vec::from_iter(self.carried.iter().cloned().chain(rows).chain(fixed)));
+            let empty =
+                |(ty, row): (&TensorType, Vec<usize>)| Tensor::zeros(ty.dtype, &[&[0], &row[..]].concat());
+            let results = self.op.body.types().iter().zip(shapes).skip(self.op.carries);
+            self.stacks = results.map(empty).collect::<Result<_>>()?;
         }
         Ok(Some(self.carry.drain(..).chain(self.stacks.drain(..)).collect()))
     }
