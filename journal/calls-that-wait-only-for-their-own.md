@@ -27,3 +27,14 @@ Giving a call up used to drop the link, which stops every running step. A named 
 Three helpers and a `try` each turned errors into `OutcomeUnknown` for one call, and the calls that had none were wrong. Now a stage notes its change, and the call's budget does the rest (`_session/budgets.py`).
 
 Counting every request that may change something would have been simpler. But a `write` compiles a step first, so no `write` could then have said `Unavailable`. A compile therefore counts only where the caller knows that it made a variable.
+
+## Leads that were followed
+
+**A long read across two changes of leader** was once seen to fail, with no record of how. On real processes, a read of 30 s started again and ended well in five runs of five, with the leader killed or frozen twice, 5 to 16 s apart.
+The client's `a_long_read_starts_again_under_each_of_two_new_leaders` holds that for every gap up to 20 s. It can still fail as a step would: a gap of under 12 s counts as a stall, so two slow elections can bring the total to 20 s.
+Sparing the first such gap was weighed. A link that breaks every 11 s would then keep a read waiting for over 30 s.
+
+**A small read across a rollback** gets `StepsLost`, and never rows of the restored state (the coordinator's `a_small_read_that_a_rollback_overtakes_gives_no_later_state`).
+
+**A link that delays every byte by 20 s** still has no leader, and must. Up to the moment at which the client has to decide, it has received the same bytes as from a leader that froze 20 s ago behind [a long queue](bugs/buffered_answer_puts_off_the_error.md).
+That call is promised an error within 30 s.

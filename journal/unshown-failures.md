@@ -32,14 +32,12 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 - 100 names of one workspace took 510 MB on the leader, against no limit.
 - Concurrent forks took a task to 1.7 times its limit.
 - With a limit of 256 descriptors, one user's sessions failed another's save.
-- A long read across two changes of leader failed, where it should start again.
 - Sparse steps failed for memory beside four snapshots.
 
 ## Reasoned, or never tried
 
 - During an upgrade, a new kind of message drops the connection to an older peer. Nothing enforces the order that avoids it ([more](upgrades-without-a-stop.md)).
 - The twelfth check recorded none of these promises: an arriving step fails only for its own rows, a full link makes no machine slow, loads fail only for their own parts, and `after_stop`.
-- Small reads that do not wait for later records were not checked across a rollback ([the eleventh check](promise-check-11.md)).
 - Bulk data was judged only on a table of 12 MB, with faults of at most 7 s. A feed that the leader forwards has no test on a thin link.
 
 ## The store's commands and exports

@@ -24,6 +24,7 @@ No design passes all three. In the second case and the third, the masters' disks
 
 - Waiting until the saver's session closes, or until the masters are told to stop, reports a needless loss whenever the cluster stops first.
 - Having witnesses write to their own disks makes a silent loss depend on those disks, and so on the same machines' coming back.
+- Never resting while a loop runs would gain little. A loop's own saves are followed by its steps before they end, and its last save is the one after which a nightly job stops.
 
 [The first design](../when-the-log-is-gone-or-old.md) made the same choice for the same reason. A save that a later step has already followed, as one can after `start_save`, does not make a workspace idle.
 

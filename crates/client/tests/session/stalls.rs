@@ -220,6 +220,30 @@ fn a_stage_that_has_failed_leaves_the_next_no_patience() {
 }
 
 #[test]
+fn a_long_read_starts_again_under_each_of_two_new_leaders() {
+    for gap in 1..=20 {
+        let mut world = World::new();
+        world.pass(20);
+        let budget = world.session.open_budget(world.now);
+        for (seconds, next) in [(20, Some("b")), (gap, Some("c")), (60, None)] {
+            let pin = world.call(Request::Pin);
+            world.session.charge_to(world.now, budget, pin);
+            world.answer(pin, Ok(Reply::Pinned(SnapshotId(7), vec![])));
+            let Ok(Reply::Pinned(snapshot, _)) = world.outcomes[&pin] else { panic!() };
+            let read = world.call(Request::Read(snapshot, "v".into(), Rows::Range(0..1)));
+            world.session.charge_to(world.now, budget, read);
+            world.pass(seconds);
+            assert_eq!(world.outcomes.get(&read), None, "{gap} s apart");
+            let Some(next) = next else { break };
+            world.frozen.push(std::mem::replace(&mut world.leader, next));
+            world.pass(1);
+            assert_eq!(world.outcomes[&read], Err(Error::NotLeader(None)), "{gap} s apart");
+            world.session.unpin(snapshot);
+        }
+    }
+}
+
+#[test]
 fn a_readers_own_pause_is_not_charged_to_its_next_attempt() {
     let mut world = World::new();
     let pin = world.call(Request::Pin);
