@@ -27,3 +27,29 @@ To give those two formulas as well was the suggested fix. But each formula sees 
 
 So the planner counts a draft twice. The sizes that are certain decide whether it is refused, as before. The expected sizes, which are the fed shapes and the guesses, decide whether it is drafted again with
 `Holders::OnlyHold`. The draft that passes the tasks' free memory by less is taken. A step that runs short all the same is shown less of its task, and so comes to the same choice.
+
+## Pending gradients
+
+A table's pending gradients are sparse variables. They counted as at most 1 MiB a shard whatever they held, and as whole tables in a fork.
+
+| Option | Why not |
+|---|---|
+| Reserve the batch times the delay | Batches are often open, and a copy from a checkpoint has no batch |
+| Keep tasks' reports beside the ledger, in the leader | About 25 places ask a declaration for a shard's size, and so does the planner. A new leader would not know the size of a shard whose task is gone |
+| One figure for each variable, that of its largest shard | Ids are skewed, so a quota would count up to its number of shards too much |
+| **Bytes by ranges of rows, in the variable** (`graph::Occupancy`) | Chosen. `Variable::shard_bytes` is the one place that says what a shard takes. Ranges outlast cuts and reshards, and a checkpoint's parts give the same form |
+
+A task reports a shard that has grown by a sixteenth, has shrunk to a quarter or has emptied, so steady training writes no records. The store does not have the figure. After the log is lost it is known again once the shards have been loaded.
+
+## Shards leave room for steps
+
+What a step needed was reserved only against other users, only while its plan was installed, and only for tensors of fixed size. A repair is placed just when the plan is not installed.
+Now it stands while the step is compiled, and goes by the shapes that it has been fed (`sharing/tenants/step_room.rs`).
+
+A new copy also brings work, since a standby repeats each write. Three ways to allow for that were weighed.
+
+- **Drop standbys when a step is refused.** That is exact. But any step that was too large would then cost a model its second copies, with no fault at all.
+- **Leave each task its own need and that of the copy's source.** A task that came back empty would never be given again what it had held.
+- **Divide a plan's need into a part for each written copy and a rest.** Chosen. The parts are scaled down until they fit what the plan was seen to need on each task, so a like task can always take the same copies.
+
+A workspace's largest former step is kept as a preference, or its copies would take tomorrow's room as soon as tonight's job had ended. A new leader knows no step until that is compiled again.

@@ -2,17 +2,14 @@ use serde::{Deserialize, Serialize};
 use stepwise_tensor::{DType, Tensor};
 
 use crate::limits::{MAX_EMPTY_ROWS, MAX_NAME_BYTES, MAX_SHARDS};
-use crate::{Constraint, Cuts, GraphError, Import, Initializer, Origin, Part, Sharding, TensorType};
+use crate::{
+    Constraint, Cuts, GraphError, Import, Initializer, Occupancy, Origin, Part, Sharding, TensorType,
+};
 
 stepwise_tensor::id! {
     /// A variable's position among those that one graph declares.
     VariableRef(u32)
 }
-
-/// Placement and quotas take a sparse variable to store one part in this many of a shard. What it really stores is measured.
-const SPARSE_SHARE: u64 = 16;
-/// The most that they take it to store of one shard.
-const MOST_SPARSE_BYTES: u64 = 1 << 20;
 
 /// What a variable is for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +50,9 @@ pub struct Variable {
     /// What it is for. Like the initializer, this matters only to the graph that creates it.
     #[serde(default)]
     pub role: Role,
+    /// What its shards store, if it is sparse or is about to be made from one that is. What a client says here is ignored.
+    #[serde(default)]
+    pub occupancy: Occupancy,
 }
 
 impl Variable {
@@ -85,9 +85,15 @@ impl Variable {
             && !self.row_shape().contains(&0)
     }
 
-    /// The memory that is set aside for a shard whose rows have so many bytes.
-    pub fn stored_bytes(&self, shard_bytes: u64) -> u64 {
-        if self.is_sparse() { shard_bytes.div_ceil(SPARSE_SHARE).min(MOST_SPARSE_BYTES) } else { shard_bytes }
+    /// The memory that one copy of a shard takes. Placement, quotas, copies and recoveries all go by this.
+    pub fn shard_bytes(&self, shard: u32) -> u64 {
+        let (rows, row_bytes) =
+            (self.sharding().range(shard), Tensor::bytes_for(self.dtype, self.row_shape()));
+        let dense_bytes = (rows.len() as u64).saturating_mul(row_bytes.unwrap_or(usize::MAX) as u64);
+        match self.occupancy.is_known() || self.is_sparse() {
+            true => self.occupancy.bytes_in(&rows).max(Occupancy::least_bytes(dense_bytes)),
+            false => dense_bytes,
+        }
     }
 
     /// Where its first value is to be copied from, if it is not computed.

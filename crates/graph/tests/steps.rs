@@ -35,6 +35,7 @@ impl Builder {
             cuts: Default::default(),
             copies: 1,
             role: Default::default(),
+            occupancy: Default::default(),
             name: name.into(),
             dtype: DType::F32,
             shape: vec![6, 2],

@@ -215,8 +215,10 @@ impl Declaration {
 
     /// The memory that one copy of the whole variable takes.
     pub fn bytes(&self) -> u64 {
-        match self.variable.is_sparse() {
-            true => self.shard_bytes(0) * u64::from(self.variable.shards),
+        match self.variable.is_sparse() || self.variable.occupancy.is_known() {
+            true => (0..self.variable.sharding().shards)
+                .map(|it| self.shard_bytes(it))
+                .fold(0, u64::saturating_add),
             false => self.dense_bytes(),
         }
     }
@@ -228,7 +230,7 @@ impl Declaration {
 
     /// The size of one copy of a shard.
     pub fn shard_bytes(&self, shard: u32) -> u64 {
-        self.variable.stored_bytes(self.variable.sharding().range(shard).len() as u64 * self.row_bytes())
+        self.variable.shard_bytes(shard)
     }
 
     /// How to make a shard, given how the variable was last saved.
@@ -358,6 +360,17 @@ impl Entry {
         self.asked = (0..).zip(sources.clone()).filter_map(asked).collect();
         (self.homes, self.standbys) =
             sources.map(|old| (self.homes[old], self.standbys[old].clone())).unzip();
+    }
+
+    /// Notes what some of a sparse variable's shards now store.
+    pub fn note_occupancy(&mut self, measured: &BTreeMap<u32, u64>) {
+        let (sharding, variable) = (self.sharding(), &mut Arc::make_mut(&mut self.declaration).variable);
+        let bytes = |shard| {
+            let rows = sharding.range(shard);
+            let bytes = measured.get(&shard).copied().unwrap_or_else(|| variable.occupancy.bytes_in(&rows));
+            (rows, bytes)
+        };
+        variable.occupancy = (0..sharding.shards).map(bytes).collect();
     }
 
     /// Gives shards new homes, when all their copies are gone.

@@ -231,6 +231,8 @@ pub enum Edit {
     Loop(String, SessionId, LoopState),
     /// The shard's present home is where it has been asked for.
     Asked(ShardId),
+    /// What some shards of a sparse variable now store, by their numbers. Since version 12.
+    Occupancy(VariableId, BTreeMap<u32, u64>),
     /// Drops a variable whose name a copy of it is about to take.
     ReplaceVariable(VariableId),
     /// A change to what any session is held to when it connects again.
@@ -261,6 +263,8 @@ impl Edit {
             Self::MoveVariable(..) | Self::Holders(..) | Self::Copies(..) | Self::Resplit(..) => false,
             // A move that has been forgotten only lets its shard go back to a parameter task.
             Self::Asked(_) => false,
+            // Tasks say that again in each epoch.
+            Self::Occupancy(..) => false,
             // A run has no session until the store knows of it, and is told again of a loss if need be.
             Self::BeginRun(_) | Self::Acknowledge(..) => false,
             // A loop that has been forgotten only makes its next program more careful.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::SessionId;
@@ -42,6 +43,9 @@ struct Kept {
     step: StepNumber,
     weight: usize,
     /// Serialized, since a tensor takes many times the size of the one number that it usually holds.
+    #[serde(default)]
+    packed: Option<Bytes>,
+    /// The same in a log from before version 12, whose snapshots write each of these bytes as a number.
     tensors: Arc<[u8]>,
 }
 
@@ -50,7 +54,10 @@ impl KeptFetches {
     pub fn get(&self, step: StepNumber) -> Option<Vec<Tensor>> {
         let found = self.kept.binary_search_by_key(&step, |kept| kept.step).map(|at| &self.kept[at]);
         let found = found.ok().or_else(|| self.spared.get(&step))?;
-        Some(postcard::from_bytes(&found.tensors).expect("they were serialized here"))
+        Some(
+            postcard::from_bytes(found.packed.as_deref().unwrap_or(&found.tensors))
+                .expect("they were serialized here"),
+        )
     }
 
     /// Keeps a step's fetches as a log from before version 12 does.
@@ -60,10 +67,15 @@ impl KeptFetches {
 
     /// Keeps a step's fetches, which may push out the oldest.
     pub fn keep_for(&mut self, session: Option<SessionId>, step: StepNumber, fetches: &[Tensor]) {
-        let tensors: Arc<[u8]> = postcard::to_stdvec(fetches).expect("tensors always serialize").into();
-        let weight = if session.is_some() { tensors.len() + TENSOR_OVERHEAD_BYTES } else { weight(fetches) };
+        let bytes = postcard::to_stdvec(fetches).expect("tensors always serialize");
+        let (weight, packed, tensors) = match session {
+            Some(_) => {
+                (bytes.len() + TENSOR_OVERHEAD_BYTES, Some(Bytes::copy_from_slice(&bytes)), Arc::default())
+            }
+            None => (weight(fetches), None, bytes.into()),
+        };
         let at = self.kept.partition_point(|kept| kept.step < step);
-        self.kept.insert(at, Kept { session, step, weight, tensors });
+        self.kept.insert(at, Kept { session, step, weight, packed, tensors });
         self.weight += weight;
         if let Some(session) = session {
             *self.sessions.entry(session).or_default() += weight;

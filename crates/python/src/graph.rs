@@ -159,6 +159,7 @@ impl PyGraph {
             constraint,
             origin,
             role: stepwise_graph::Role::Weight,
+            occupancy: Default::default(),
         };
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
     }

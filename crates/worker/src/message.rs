@@ -88,6 +88,8 @@ pub enum FromTask {
     Stream(TaskId, StreamMessage),
     /// What its streams have yet to send, after a [`ToTask::Notice`].
     Backlog(stepwise_protocol::control::Backlog),
+    /// What some of its sparse shards now store, in bytes.
+    Occupancy(WorkspaceId, Vec<(ShardId, u64)>),
 }
 
 /// From one agent to another.

@@ -175,10 +175,21 @@ fn a_save_or_a_read_behind_an_arriving_step_fails_in_time_for_any_shard() {
 #[test]
 fn an_arriving_step_is_stalled_only_if_its_own_rows_are_absent() {
     let mut graph = Graph::default();
-    let (cuts, role, constraint, origin) = Default::default();
+    let (cuts, role, constraint, origin, occupancy) = Default::default();
     let (name, dtype, init) = ("table".into(), DType::I64, Initializer::Value(Tensor::scalar(0i64)));
-    let table =
-        Variable { name, dtype, shape: vec![4], shards: 2, cuts, copies: 1, role, init, constraint, origin };
+    let table = Variable {
+        name,
+        dtype,
+        shape: vec![4],
+        shards: 2,
+        cuts,
+        copies: 1,
+        role,
+        init,
+        constraint,
+        origin,
+        occupancy,
+    };
     let table = graph.declare(table).unwrap();
     let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();
     let id = add(Op::Input { name: "id".into(), ty: TensorType::fixed(DType::I64, &[]) }, &[]).into();

@@ -63,6 +63,7 @@ fn declaring_a_variable() -> Step {
         constraint,
         origin,
         role: Default::default(),
+        occupancy: Default::default(),
     };
     graph.declare(variable).unwrap();
     Step { graph, feeds: vec![], fetches: vec![], plotted: vec![] }

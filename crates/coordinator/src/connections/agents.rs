@@ -90,6 +90,9 @@ impl Coordinator {
                     });
                 }
             }
+            Report::Occupancy(index, id, shards) => {
+                self.cx.note_occupancy(id, TaskId { machine, index }, &shards)
+            }
             Report::Installed(plan) => {
                 if let Some(&id) = self.cx.installs.get(&plan) {
                     self.visit(id, |workspace, _| workspace.note_installed(machine, plan));

@@ -27,7 +27,11 @@ impl Context {
         match change {
             Change::In(
                 _,
-                Edit::Commit(_) | Edit::Precedent(..) | Edit::ReservedNumber(_) | Edit::Session(..),
+                Edit::Commit(_)
+                | Edit::Occupancy(..)
+                | Edit::Precedent(..)
+                | Edit::ReservedNumber(_)
+                | Edit::Session(..),
             ) => {}
             Change::AddMachine(_) | Change::Machine { .. } | Change::Returned(_) => {}
             Change::In(id, _) => drop(self.live_copies_by_workspace.remove(id)),

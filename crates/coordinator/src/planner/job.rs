@@ -161,6 +161,11 @@ impl Search {
                 Arc::make_mut(&mut self.step).graph.set_cuts(id, cuts.clone());
             }
         }
+        for (id, occupancy) in (0..).map(VariableRef).zip(&self.occupancies) {
+            if occupancy.is_known() || self.step.graph.variable(id).occupancy.is_known() {
+                Arc::make_mut(&mut self.step).graph.set_occupancy(id, occupancy.clone());
+            }
+        }
     }
 
     fn run(&self) -> Result<(Plan, Vec<Homes>), Unplanned> {
@@ -304,6 +309,7 @@ mod tests {
             precedent: None,
             step,
             cuts,
+            occupancies: Vec::new(),
             avoided_links: Vec::new(),
             subsets: Vec::new(),
             placer: Placer::Cost,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stepwise_graph::{Cuts, Step};
+use stepwise_graph::{Cuts, Occupancy, Step};
 use stepwise_ledger::shard_versions::ShardSubset;
 use stepwise_planner::{Cluster, Costs, MemoryLimit, Model, Precedent};
 use stepwise_program::{Homes, MachineId, Placer, Standbys};
@@ -19,6 +19,8 @@ pub(crate) struct Search {
     pub memory_limit: MemoryLimit,
     /// Those that each of its variables really has.
     pub cuts: Vec<Cuts>,
+    /// What each of them is known to store.
+    pub occupancies: Vec<Occupancy>,
     /// Links that work, but so badly that a plan should go round them if it can.
     pub avoided_links: Vec<(MachineId, MachineId)>,
     /// For each variable, the only shards that the plan may use, unless it may use all.

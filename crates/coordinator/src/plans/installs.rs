@@ -300,6 +300,7 @@ impl Plans {
         let routes = self.entries.values().filter_map(PlanEntry::route).chain(&self.retired);
         routes.for_each(|route| route.uninstall(cx));
         cx.tenants.step_rooms.forget_workspace(self.id);
+        cx.tenants.have_grown.remove(&self.id);
     }
 
     /// Uninstalls the retired plans that no running step holds.

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_graph::{Cuts, Sharding, Variable};
+use stepwise_graph::{Cuts, Occupancy, Sharding, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
+use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Forecast, MemoryLimit, Plan, Task};
 use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::Generation;
@@ -366,6 +367,7 @@ impl Plans {
                 .map(|layout| layout.plan.model.clone()),
             step: compiled.step.clone(),
             cuts: cuts(compiled.step.graph.variables(), &bindings),
+            occupancies: occupancies(cx.metadata(id), &bindings, &declarations),
             avoided_links: cx.health.avoided_links(),
             subsets: (0..bindings.len()).map(|at| compiled.subset(at).cloned()).collect(),
             placer: compiled.placer,
@@ -488,6 +490,16 @@ impl PlanEntry {
         self.tuning.end_search(if changes { new } else { old });
         !changes
     }
+}
+
+/// What each of a step's variables is known to store. The `new` ones are those that have no bindings.
+fn occupancies(metadata: &Metadata, bindings: &Bindings, new: &[Declaration]) -> Vec<Occupancy> {
+    let mut new = new.iter();
+    let declarations = bindings.iter().filter_map(|bound| match bound {
+        Some((id, ..)) => Some(&*metadata.catalog[id].declaration),
+        None => new.next(),
+    });
+    declarations.map(|it| it.variable.occupancy.clone()).collect()
 }
 
 /// The cuts of each of a step's variables. A new one takes those of one like it, so that an optimizer's state can lie

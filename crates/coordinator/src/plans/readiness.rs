@@ -45,6 +45,12 @@ impl Plans {
         outcome
     }
 
+    /// Checks that a step may run within its owner's quota.
+    pub fn check_quota(&self, cx: &mut Context, step: Fingerprint) -> Result<(), Wait> {
+        let checked = cx.check_pending_gradients(self.id, &self.entries[&step].compiled.step);
+        checked.map_err(|error| Wait::Hopeless(Error::Placement(error)))
+    }
+
     fn install(
         &mut self,
         cx: &mut Context,

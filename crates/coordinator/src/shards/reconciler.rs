@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::change::Edit;
-use stepwise_planner::{Cluster, Task, place_copies};
+use stepwise_planner::{Cluster, MissingCopy, Task, place_copies};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::coverage::{Probe, count_work};
 use stepwise_protocol::{ShardId, VariableId};
@@ -17,6 +17,7 @@ use super::layout::{Danger, Transfer, level};
 use super::sites::Sites;
 use crate::context::Context;
 use crate::health::Stutter;
+use crate::sharing::tenants::StepRoom;
 
 /// A new copy waits until no parameter machine has arrived for this long, since the next may be a better place.
 const QUIET: Duration = Duration::from_secs(1);
@@ -178,7 +179,8 @@ impl Shards {
         {
             return Vec::new();
         }
-        let mut preferred = cx.leaving_room(cx.hosts(), self.id, 0);
+        let steps = cx.tenants.step_rooms.with_former_of(self.id);
+        let mut preferred = self.leaving_room(cx, cx.hosts(), &steps);
         cx.upkeep.charge(preferred.tasks.len() + flawed.values().map(Vec::len).sum::<usize>());
         // A copy on a flapping machine restarts the running steps as it comes, and again as it goes.
         preferred.tasks.retain(|task| !needs.has_harried_step || cx.is_good_host(task.id));
@@ -187,7 +189,7 @@ impl Shards {
         preferred.tasks.retain(|task| !self.streams.shuns(task.id.machine, cx.now));
         let mut placed = Vec::new();
         for (danger, shards) in flawed {
-            let left = self.place_among(cx, preferred.clone(), danger, shards, &mut placed);
+            let left = self.place_among(cx, (preferred.clone(), &steps), danger, shards, &mut placed);
             // Shards whose homes reach the same machines have the same choice.
             let mut by_reach = BTreeMap::<Vec<_>, Vec<_>>::new();
             for shard in left.into_iter().filter(|_| danger < Danger::Slight) {
@@ -196,11 +198,22 @@ impl Shards {
             }
             for (cut_off, shards) in by_reach {
                 let hosts = self.last_resorts(cx, needs, danger, &cut_off);
-                self.place_among(cx, hosts, danger, shards, &mut placed);
+                self.place_among(cx, (hosts, &self.steps_to_spare(cx, danger)), danger, shards, &mut placed);
             }
         }
         self.reconciler.searched_in_vain = placed.is_empty().then_some((cx.now, cx.members.growth));
         placed
+    }
+
+    fn leaving_room(&self, cx: &Context, hosts: Cluster, steps: &StepRoom) -> Cluster {
+        let coming =
+            self.streams.open.keys().filter_map(|&shard| Some((shard, self.streams.ends(shard)?[1])));
+        Sites::new(cx, self.id).leaving_room(hosts, steps, coming)
+    }
+
+    /// The workspace's own steps for which even a last resort leaves room.
+    fn steps_to_spare(&self, cx: &Context, danger: Danger) -> StepRoom {
+        if danger > Danger::Doomed { cx.tenants.step_rooms.of(self.id) } else { StepRoom::default() }
     }
 
     /// The tasks that can take an endangered shard's copy, if its home is `cut_off` from some machines.
@@ -216,7 +229,7 @@ impl Shards {
     ) -> Cluster {
         let mut hosts = cx.cluster();
         if danger > Danger::Doomed {
-            hosts = cx.leaving_room(hosts, self.id, 0);
+            hosts = self.leaving_room(cx, hosts, &self.steps_to_spare(cx, danger));
             hosts.tasks.retain(|&Task { id: TaskId { machine, .. }, .. }| {
                 let may_stutter = match cx.health.stutter(machine) {
                     // A thin link shows nothing while steps do not use it.
@@ -240,21 +253,22 @@ impl Shards {
     fn place_among(
         &mut self,
         cx: &Context,
-        mut hosts: Cluster,
+        (mut hosts, steps): (Cluster, &StepRoom),
         danger: Danger,
         mut shards: Vec<ShardId>,
         placed: &mut Vec<(Danger, ShardId, TaskId)>,
     ) -> Vec<ShardId> {
         for &(_, shard, task) in placed.iter() {
             if let Ok(at) = hosts.tasks.binary_search_by_key(&task, |it| it.id) {
-                let declaration = &cx.metadata(self.id).catalog[&shard.variable].declaration;
-                hosts.tasks[at].used_bytes += declaration.shard_bytes(shard.index);
+                let entry = &cx.metadata(self.id).catalog[&shard.variable];
+                hosts.tasks[at].used_bytes += entry.declaration.shard_bytes(shard.index)
+                    + steps.beside_copy(shard.variable, entry, shard.index);
             }
         }
         // Either of two holders may be the one to replace.
         for attempt in 0..2 {
             let room = self.streams.room().saturating_sub(placed.len());
-            let found = self.place_beside_stayers(cx, &mut hosts, danger, &shards, attempt, room);
+            let found = self.place_beside_stayers(cx, (&mut hosts, steps), danger, &shards, attempt, room);
             shards.retain(|shard| !found.contains_key(shard));
             placed.extend(found.into_iter().map(|(shard, task)| (danger, shard, task)));
         }
@@ -265,7 +279,7 @@ impl Shards {
     fn place_beside_stayers(
         &mut self,
         cx: &Context,
-        hosts: &mut Cluster,
+        (hosts, steps): (&mut Cluster, &StepRoom),
         danger: Danger,
         shards: &[ShardId],
         attempt: usize,
@@ -275,7 +289,11 @@ impl Shards {
         let holders_of = |shard: ShardId| Vec::from_iter(catalog[&shard.variable].holders(shard.index));
         let describe = |&shard: &ShardId| {
             let stayers = sites.layout(&catalog[&shard.variable], shard.index, &holders_of(shard)).stayers();
-            Some((shard, sites.missing_copy(shard, stayers.into_iter().nth(attempt)?)))
+            let step_bytes = steps.beside_copy(shard.variable, &catalog[&shard.variable], shard.index);
+            Some((
+                shard,
+                MissingCopy { step_bytes, ..sites.missing_copy(shard, stayers.into_iter().nth(attempt)?) },
+            ))
         };
         let (shards, missing_copies): (Vec<_>, Vec<_>) = shards.iter().filter_map(describe).unzip();
         if shards.is_empty() || most == 0 {
@@ -314,7 +332,8 @@ impl Shards {
                 self.moves.destinations.entry(shard).or_insert(task);
             }
             let at = hosts.tasks.binary_search_by_key(&task, |it| it.id).expect("it is one of them");
-            hosts.tasks[at].used_bytes += entry.declaration.shard_bytes(shard.index);
+            hosts.tasks[at].used_bytes +=
+                entry.declaration.shard_bytes(shard.index) + missing_copy.step_bytes;
             found.insert(shard, task);
         }
         found

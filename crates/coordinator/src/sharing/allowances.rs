@@ -85,7 +85,7 @@ impl Context {
     }
 
     /// Each quota that a workspace is under: whose it is, its size, and how much of it is in use.
-    fn quotas(&self, id: WorkspaceId) -> impl Iterator<Item = (String, u64, u64)> {
+    pub(super) fn quotas(&self, id: WorkspaceId) -> impl Iterator<Item = (String, u64, u64)> {
         let metadata = self.metadata(id);
         let own = self.allowance_of(metadata).and_then(|it| it.memory_bytes);
         let own = own.map(|quota| (format!("the workspace '{}'", metadata.name), quota, metadata.bytes()));

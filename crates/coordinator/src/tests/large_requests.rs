@@ -25,6 +25,7 @@ fn variable(shape: Vec<usize>, shards: u32) -> Variable {
         constraint,
         origin,
         role: Default::default(),
+        occupancy: Default::default(),
     }
 }
 

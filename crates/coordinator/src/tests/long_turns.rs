@@ -36,6 +36,7 @@ pub(super) fn adding_to_all(variables: usize, shards: u32, rows: usize) -> Step 
             constraint,
             origin,
             role: Default::default(),
+            occupancy: Default::default(),
         };
         let variable = graph.declare(variable).unwrap();
         graph.add(Op::Update(variable, UpdateKind::Add), &[x], Default::default()).unwrap()

@@ -93,6 +93,7 @@ impl Workspace {
             self.note_silence_of_plan(cx, self.steps.next_caller(session), step);
         }
         let route = route?;
+        self.plans.check_quota(cx, step)?;
         // A step may run only if it could be proved to have committed.
         if self.durability.end_rest(cx) {
             self.appoint_witnesses(cx);

@@ -138,6 +138,11 @@ impl Graph {
         self.variables[id.index()].role = role;
     }
 
+    /// Says what a variable's shards store, which changes nothing that the graph computes.
+    pub fn set_occupancy(&mut self, id: VariableRef, occupancy: crate::Occupancy) {
+        self.variables[id.index()].occupancy = occupancy;
+    }
+
     /// Says where a variable's shards have been cut, which changes nothing that the graph computes.
     pub fn set_cuts(&mut self, id: VariableRef, cuts: crate::Cuts) {
         self.variables[id.index()].cuts = cuts;

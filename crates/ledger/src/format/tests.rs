@@ -83,6 +83,7 @@ fn variable(name: &str, dtype: DType, init: Initializer) -> Variable {
         constraint,
         origin,
         role: Default::default(),
+        occupancy: Default::default(),
     }
 }
 

@@ -161,7 +161,19 @@ impl StoredDeclaration {
     fn new(Declaration { variable, first_value, provenance }: &Declaration, indexes: &Indexes) -> Self {
         let first_value_index = first_value.as_ref().and_then(|parts| indexes.place_of(parts));
         let first_value = if first_value_index.is_some() { &None } else { first_value };
-        let Variable { name, dtype, shape, shards, cuts, copies, init, constraint, origin, role } = variable;
+        let Variable {
+            name,
+            dtype,
+            shape,
+            shards,
+            cuts,
+            copies,
+            init,
+            constraint,
+            origin,
+            role,
+            occupancy: _,
+        } = variable;
         Self {
             name: name.clone(),
             dtype: match dtype {
@@ -234,6 +246,7 @@ impl StoredDeclaration {
             init: self.init.load(dtype)?,
             constraint: Constraint { tasks: self.tasks, kind, near: None },
             origin: Origin(self.origin.into()),
+            occupancy: Default::default(),
             role: match self.role {
                 None => Role::Unknown,
                 Some(StoredRole::Weight) => Role::Weight,

@@ -61,6 +61,11 @@ impl WorkspaceState {
                     metadata.catalog.get_mut(&shard.variable).expect("only a shard that exists is asked for");
                 entry.asked.insert(shard.index, entry.homes[shard.index as usize]);
             }
+            Edit::Occupancy(id, measured) => {
+                if let Some(entry) = metadata.catalog.get_mut(id) {
+                    entry.note_occupancy(measured);
+                }
+            }
             Edit::Copies(id, copies) => {
                 if let Some(entry) = metadata.catalog.get_mut(id) {
                     entry.copies = *copies;

@@ -9,7 +9,6 @@ use stepwise_program::{Homes, TaskId};
 use super::Room;
 use super::constraints::Allowed;
 use crate::Cluster;
-use crate::flow::row_bytes;
 use crate::wording::size;
 
 /// Gives a home to each shard of `variable` that has `None` in `homes`, and keeps the others.
@@ -28,11 +27,7 @@ pub fn place_shards(
 
 /// The bytes of one shard of each of some variables.
 pub(crate) fn shard_bytes(variables: &[&Variable], shard: usize) -> u64 {
-    let bytes = |variable: &&Variable| {
-        let rows = variable.sharding().range(shard as u32).len();
-        variable.stored_bytes(row_bytes(variable).saturating_mul(rows as u64))
-    };
-    variables.iter().map(bytes).fold(0, u64::saturating_add)
+    variables.iter().map(|it| it.shard_bytes(shard as u32)).fold(0, u64::saturating_add)
 }
 
 /// Finds the missing homes of variables that have equally many shards and share them, and takes the memory.

@@ -65,6 +65,7 @@ impl Sketch {
             cuts: Default::default(),
             copies: 1 + u32::from(self.is_copied),
             role: self.role,
+            occupancy: Default::default(),
             init,
             constraint,
             origin,

@@ -102,6 +102,8 @@ pub enum Report {
     Aborted(WorkspaceId, Epoch),
     /// How the shards are getting away from this task of a machine that has been given notice.
     Backlog(u16, Backlog),
+    /// What some of this task's sparse shards now store, in bytes.
+    Occupancy(u16, WorkspaceId, Vec<(ShardId, u64)>),
 }
 
 /// What a task has yet to send to new copies before its machine stops.

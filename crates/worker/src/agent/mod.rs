@@ -379,6 +379,7 @@ impl Agent {
             }
             FromTask::Timeline(workspace, trace, timeline) => Report::Timeline(workspace, trace, timeline),
             FromTask::Loading(chore, thousandths) => Report::Loading(chore, thousandths),
+            FromTask::Occupancy(workspace, shards) => Report::Occupancy(index, workspace, shards),
             FromTask::Backlog(backlog) => Report::Backlog(index, backlog),
             FromTask::Saving(chore, progress) => Report::Saving(chore, progress),
             FromTask::Chore(chore, outcome) => self.depot.chore_ended(chore, outcome),

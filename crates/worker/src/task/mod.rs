@@ -5,6 +5,7 @@ mod import;
 mod lagging;
 mod links;
 mod load;
+mod occupancy;
 mod reads;
 mod resplit;
 mod save;
@@ -29,6 +30,7 @@ use stepwise_tensor::account::Charging;
 use self::chores::Chores;
 pub use self::chores::PartId;
 use self::lagging::LaggingCopies;
+use self::occupancy::Occupancies;
 use self::reads::Reads;
 pub use self::save::SaveBudget;
 use self::stream::Streams;
@@ -111,6 +113,7 @@ pub struct Task {
     uploads: UploadReads,
     store: Option<StoreIdentity>,
     lagging: LaggingCopies,
+    occupancies: Occupancies,
     /// Watermarks that shards have yet to hear of. During a save they then copy old rows, so that waits with the chores.
     unfolded: Vec<(WorkspaceId, Watermark)>,
     /// See [`Self::take_released_bytes`].
@@ -336,6 +339,10 @@ impl Task {
                         self.uploads.begin(id, *read, &self.shards, &self.executor, &mut self.outputs);
                     self.upload_read(finished);
                 }
+                Event::Done(key, _) if self.occupancies.has(key.workspace) => {
+                    self.outputs.extend(self.occupancies.review(key.workspace, &self.shards));
+                    self.outputs.push(event.into());
+                }
                 event => self.outputs.push(event.into()),
             }
         }
@@ -551,6 +558,7 @@ impl Task {
         is_new_epoch: bool,
     ) {
         self.lagging.enter(workspace, assignments, &mut self.shards);
+        self.occupancies.forget(workspace);
         let wanted: &[ShardAssignment] =
             &Vec::from_iter(assignments.iter().filter(|assignment| !assignment.is_lagging).cloned());
         let versions: BTreeMap<_, _> =
@@ -594,12 +602,17 @@ impl Task {
         let first = (workspace, ShardId { variable: VariableId(0), index: 0 });
         let mut own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
         let mut budget = self.executor.thresholds().old_rows_budget;
+        let mut has_sparse = false;
         let is_done = own.all(|((_, id), shard)| {
+            has_sparse |= shard.is_sparse();
             let is_done = shard.fold_within(&watermark.for_shard(id.variable, shard.rows()), &mut budget);
             shard.watch_restore_points(|| Duration::from_nanos(self.executor.now() as u64));
             self.released_bytes += shard.take_released_bytes();
             is_done
         });
+        if has_sparse {
+            self.outputs.extend(self.occupancies.review(workspace, &self.shards));
+        }
         if is_done && watermark.pins.is_empty() && watermark.saving.is_empty() {
             self.chores.drop_paused_saves(workspace);
         }

@@ -96,6 +96,7 @@ impl Workspace {
             cuts: Default::default(),
             copies: 1,
             role: Default::default(),
+            occupancy: Default::default(),
             name: name.into(),
             dtype,
             shape: shape.into(),

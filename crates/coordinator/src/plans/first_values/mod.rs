@@ -8,6 +8,7 @@
 mod forks;
 mod imports;
 mod inline;
+mod occupancy;
 mod rewrites;
 mod sources;
 mod uploads;
@@ -15,7 +16,7 @@ mod uploads;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stepwise_graph::{Cuts, ImportSource, Initializer, Variable};
+use stepwise_graph::{Cuts, ImportSource, Initializer, Occupancy, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::manifest::Serial;
 use stepwise_program::{Homes, MachineId, TaskId};
@@ -83,7 +84,11 @@ impl FirstValues {
         cuts: Cuts,
         users: &[Option<String>],
     ) -> Result<Declaration, Wait> {
-        let mut variable = Variable { cuts, ..compiled.step.graph.variables()[index].clone() };
+        let mut variable = Variable {
+            cuts,
+            occupancy: Occupancy::default(),
+            ..compiled.step.graph.variables()[index].clone()
+        };
         // It names a node, which means nothing outside this step.
         variable.constraint.near = None;
         match &variable.init {
@@ -105,7 +110,10 @@ impl FirstValues {
                     cx.check_store_has_not_gone_back().map_err(Wait::Hopeless)?;
                 }
                 sources::await_source(cx, &variable)?;
-                self.resolve(cx, compiled.fingerprint, variable, users).map_err(Wait::Hopeless)
+                let mut declaration =
+                    self.resolve(cx, compiled.fingerprint, variable, users).map_err(Wait::Hopeless)?;
+                declaration.variable.occupancy = occupancy::first_occupancy(cx, &declaration);
+                Ok(declaration)
             }
         }
     }

@@ -4,9 +4,10 @@
 //! its own, so that one careless job cannot hurt the others there either.
 
 mod limits;
+mod pending_gradients;
 mod step_room;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_program::TaskId;
 use stepwise_protocol::client::Priority;
@@ -57,6 +58,8 @@ pub(crate) struct Tenants {
     /// By user and workspace, as of the last tick.
     usage: BTreeMap<(u32, WorkspaceId), Usage>,
     pub step_rooms: StepRooms,
+    /// The workspaces whose pending gradients have been measured since they were last seen to be within their quotas.
+    pub have_grown: BTreeSet<WorkspaceId>,
     /// Those of each installed plan.
     programs: BTreeMap<PlanId, Programs>,
     /// The users who were using the store at the last tick.

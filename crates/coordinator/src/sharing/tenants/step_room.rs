@@ -123,7 +123,6 @@ impl Context {
     ///
     /// Rule: a recovery takes no memory that the running steps of its equals need. It leaves no headroom, and nothing for work that
     /// could go elsewhere, so what fitted before fits again.
-    #[expect(dead_code)]
     pub fn leaving_room_in_recovery(
         &self,
         mut cluster: Cluster,

@@ -173,6 +173,7 @@ pub fn adding_with_copies(name: &str, init: Tensor, rows: usize, copies: u32) ->
         cuts: Default::default(),
         copies,
         role: Default::default(),
+        occupancy: Default::default(),
         init,
         constraint,
         origin,

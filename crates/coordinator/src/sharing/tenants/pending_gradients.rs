@@ -1,0 +1,74 @@
+//! Counts what tables' pending gradients really store, and holds them to their owner's quota.
+//!
+//! They are sparse variables, which grow as steps run. Tasks report their sizes, and those go in their declarations, where all
+//! that asks for a shard's size finds them.
+
+use std::collections::BTreeMap;
+
+use stepwise_graph::{GraphError, Node, Op, Pure, Step};
+use stepwise_ledger::change::Edit;
+use stepwise_program::TaskId;
+use stepwise_protocol::{ShardId, WorkspaceId};
+
+use crate::context::Context;
+
+impl Context {
+    /// Takes in what a task has found its sparse shards to store.
+    pub fn note_occupancy(&mut self, id: WorkspaceId, task: TaskId, shards: &[(ShardId, u64)]) {
+        let Some(state) = self.ledger.workspaces.get(&id).filter(|_| self.ledger.log_version() >= 12) else {
+            return;
+        };
+        let mut changed = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for &(ShardId { variable, index }, bytes) in shards {
+            if let Some(entry) = state.metadata.catalog.get(&variable)
+                && entry.homes.get(index as usize) == Some(&task)
+                && entry.declaration.variable.is_sparse()
+                && entry.declaration.shard_bytes(index) != bytes
+            {
+                changed.entry(variable).or_default().insert(index, bytes);
+            }
+        }
+        changed
+            .into_iter()
+            .for_each(|(variable, measured)| self.edit(id, Edit::Occupancy(variable, measured)));
+        self.tenants.have_grown.insert(id);
+    }
+
+    /// Checks that a step would add no pending gradient in a workspace that those have taken past a quota.
+    ///
+    /// Rule: a step that only applies them may always run, since that is how their memory is freed.
+    pub fn check_pending_gradients(&mut self, id: WorkspaceId, step: &Step) -> Result<(), GraphError> {
+        if !self.tenants.have_grown.contains(&id) {
+            return Ok(());
+        }
+        let Some((whose, quota, used)) = self.quotas(id).find(|(_, quota, used)| used > quota) else {
+            self.tenants.have_grown.remove(&id);
+            return Ok(());
+        };
+        for node in step.graph.nodes() {
+            if let Op::Update(variable, _) = node.op
+                && let declared = step.graph.variable(variable)
+                && self
+                    .metadata(id)
+                    .variable(&declared.name)
+                    .is_some_and(|(_, it)| it.declaration.variable.is_sparse())
+                && !node.inputs.last().is_some_and(|value| adds_nothing(step.graph.node(value.node)))
+            {
+                return Err(declared.blame(format!(
+                    "pending gradients do not fit in the memory quota of {whose}: {used} of {quota} bytes are in use. \
+                     `session.apply_pending(step)` frees them, and a shorter delay or a smaller batch needs less"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether a value is blank, or is what another stage holds already.
+fn adds_nothing(value: &Node) -> bool {
+    match &value.op {
+        Op::ListRows(_) => value.inputs.is_empty(),
+        Op::Pure(Pure::Constant(it)) => stepwise_graph::blank::is_blank(it.dtype(), it.bytes()),
+        _ => false,
+    }
+}

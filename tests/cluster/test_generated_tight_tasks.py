@@ -1,0 +1,96 @@
+"""On nearly full tasks, a step that has run goes on running through saves, reads, drains and repairs.
+
+Each seed draws a model, makes its table as large as will run, and then trains while those go on.
+The result is held to a serial run. `STEPWISE_TIGHT_SEEDS` runs more seeds.
+"""
+
+import contextlib
+import os
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import signals
+
+import stepwise as sw
+
+TASK_MIB, MACHINES, WIDTH = 48, 3, 64
+
+
+class Model:
+    def __init__(self, seed):
+        draw = random.Random(seed)
+        self.layers, self.shards = draw.choice([0, 1, 2, 4]), draw.choice([3, 6, 60])
+        self.batch, self.delay = draw.choice([256, 4096]), draw.choice([0, 0, 2])
+        self.optimizer, self.state = draw.choice([(sw.optim.SGD, 1), (sw.optim.Adagrad, 2)])
+
+    def compile(self, session, share):
+        """Its table and that table's state take a `share` of the parameter tasks, with their two copies."""
+        self.rows = int(share * MACHINES * (TASK_MIB << 20) / (2 * self.state * 4 * WIDTH))
+        g = sw.Graph(copies=2)
+        table = g.variable("table", (self.rows, WIDTH), init=0.5, shards=self.shards)
+        loss, x = (
+            sw.square(table[g.input("ids", (self.batch,), "int64")] - 1).mean(),
+            np.ones((4, 768), "float32"),
+        )
+        for layer in range(self.layers):
+            x = sw.tanh(
+                x @ g.variable(f"layer-{layer}", (768, 768), init=sw.init.normal(std=0.03, seed=layer))
+            )
+        loss = loss + sw.square(x - 1).mean() if self.layers else loss
+        return session.compile(loss, self.optimizer(0.01).minimize(loss, delay=self.delay))
+
+    def feeds(self, index):
+        return {"ids": np.random.default_rng(index).integers(0, self.rows, self.batch)}
+
+
+def largest_that_runs(cluster, model):
+    for share in np.arange(0.9, 0.05, -0.1):
+        session = cluster.session(f"model-{share:.1f}")
+        with contextlib.suppress(sw.PlacementError, sw.StepFailed):
+            step = model.compile(session, share)
+            return step, share, [step.run(model.feeds(index)).value for index in range(6)]
+        session.drop_workspace()
+    raise AssertionError("it runs at no size")
+
+
+def disturb(cluster, workspace, draw):
+    first, *others = draw.sample([node.machine for node in cluster.nodes("parameter")], MACHINES)
+
+    def drain():
+        cluster.drain(machine := draw.choice(others), wait=2)
+        cluster.drain(machine, undo=True)
+
+    def repair():
+        def is_whole():
+            return all(it for variable in session.variables() for it in variable.standbys)
+
+        # Had it the only copy of a shard, the workspace would go back to a checkpoint.
+        assert is_whole()
+        signals.send(next(it.pid for it in cluster.nodes("agent") if it.name == first), signal.SIGKILL)
+        time.sleep(4)
+
+    with cluster.session(workspace) as session:
+        calm = [lambda: session.save(progress=False), lambda: session.read("table")] * 2
+        for action in [*draw.sample([*calm, drain], 5), repair, *draw.sample(calm, 3)]:
+            action()
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("STEPWISE_TIGHT_SEEDS", "3"))))
+def test_a_step_that_has_run_goes_on_running(seed):
+    model, memory = Model(seed), {"parameter_memory": f"{TASK_MIB}MiB", "compute_memory": "128MiB"}
+    with sw.local(MACHINES, 1, machines=MACHINES + 1, **memory) as cluster, ThreadPoolExecutor(1) as pool:
+        step, share, losses = largest_that_runs(cluster, model)
+        print(vars(model), share)
+        disturbing = pool.submit(disturb, cluster, step.session.workspace, random.Random(seed))
+        while not disturbing.done():
+            futures = [step.submit(model.feeds(len(losses) + index)) for index in range(4)]
+            losses += [future.result().value for future in futures]
+            time.sleep(0.05)
+        disturbing.result()
+    with sw.serial() as serial:
+        oracle = model.compile(serial, share)
+        assert losses == [oracle.run(model.feeds(index)).value for index in range(len(losses))]
