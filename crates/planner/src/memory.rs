@@ -1,7 +1,5 @@
 //! Holds a plan to its tasks' memory.
 
-use std::collections::BTreeMap;
-
 use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_graph::ops::Ending;
 use stepwise_graph::{GraphError, NodeId, Op, Pure, UpdateKind};
@@ -11,6 +9,7 @@ use crate::Cluster;
 use crate::flow::Flow;
 use crate::net::{Net, WireId, Work};
 use crate::place::{Placement, shard_bytes};
+use crate::step_memory::StepMemory;
 use crate::wording::size;
 
 /// No tensor counts for more than this, so that sums of wild guesses do not overflow.
@@ -36,17 +35,6 @@ enum Sizes {
     Certain,
     /// All that cannot go to disk, at the sizes that the step has been fed or is guessed to have.
     Expected,
-}
-
-/// The memory that one of a plan's steps is expected to take.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct StepMemory {
-    /// The most that it holds on each task.
-    pub by_task: BTreeMap<TaskId, u64>,
-    /// How much of that is not for writes, and so would be needed whichever copies the task had.
-    pub apart_from_writes: BTreeMap<TaskId, u64>,
-    /// For each variable, what it needs beside one copy of a shard to write that.
-    pub beside_copy: Vec<u64>,
 }
 
 /// How a plan's steps fit in its tasks' memory.

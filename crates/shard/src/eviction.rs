@@ -8,17 +8,10 @@ use stepwise_tensor::{Result, Tensor};
 
 use super::Shard;
 use super::past::Wanted;
-use super::snapshot::Snapshot;
+use super::snapshot::{Eviction, Snapshot};
 
 /// A version that takes less memory than this is not worth a file.
 const LEAST_EVICTED_BYTES: usize = 256;
-
-/// An eviction that has begun.
-pub(super) struct Eviction {
-    file: Tensor,
-    /// How many of its rows have been written, or are not needed.
-    rows: usize,
-}
 
 /// What one shard's pinned versions take.
 #[derive(Clone, Copy, Debug, Default)]

@@ -13,7 +13,6 @@ use stepwise_protocol::{Ticket, Version};
 use stepwise_tensor::{DType, Result, Tensor, prefetch, prefetch_end};
 
 use super::bitmap::Bitmap;
-use super::eviction::Eviction;
 use super::growth::Growth;
 use super::past::{Overwritten, Wanted, copy_row};
 
@@ -53,6 +52,13 @@ pub(super) struct Snapshot {
     /// Whether a write has lacked room for the copies that it would take.
     pub(super) hinders_writes: bool,
     pub(super) eviction: Option<Eviction>,
+}
+
+/// The writing of a snapshot's whole version to disk, once that has begun.
+pub(super) struct Eviction {
+    pub file: Tensor,
+    /// How many of its rows have been written, or are not needed.
+    pub rows: usize,
 }
 
 #[derive(Clone, Copy)]

@@ -8,9 +8,9 @@ use smallvec::SmallVec;
 use stepwise_graph::{NodeId, VariableRef};
 use stepwise_program::{Action, Place, REACH, Register, ShardRef, Takeover};
 
-use crate::memory::StepMemory;
 use crate::net::{Net, WireId};
 use crate::partition::Message;
+use crate::step_memory::StepMemory;
 
 /// What a transfer costs, as a share of a frame, when it is only encoded and decoded and takes no system call of its own.
 const RIDER_SHARE: f64 = 0.15;
