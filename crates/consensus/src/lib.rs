@@ -58,6 +58,11 @@ pub trait Machine: Clone + Default + Serialize + DeserializeOwned + Send + Sync 
     /// Drops what can be spared from the state that a stopped group resumes from. One member does it, and gives the result to all.
     fn shed(&mut self) {}
 
+    /// What a new log starts from if this state is given up, since it may lack commits. Only what no commit can have undone may stay.
+    fn remnant(self) -> Self {
+        Self::default()
+    }
+
     /// Its `state` and its `record` as they were before the log was tagged, if it had a log then.
     fn compact_layouts() -> Option<Layouts> {
         None

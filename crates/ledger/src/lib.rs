@@ -290,6 +290,12 @@ impl Ledger {
         self.damaged.keys().chain(self.recovering())
     }
 
+    /// What a new log keeps of one that may lack commits: which store is the cluster's. A bare mount point must not pass for that.
+    #[must_use]
+    pub fn remnant(self) -> Self {
+        Self { store: self.store, lives: self.lives.without_log(), ..Self::default() }
+    }
+
     /// Starts from nothing but what is known of the store.
     fn found(&mut self, cluster: ClusterId) {
         let old = std::mem::take(self);

@@ -30,6 +30,10 @@ impl Machine for Replicated {
         self.0.workspaces.values_mut().for_each(|state| state.fetches.trim(state.fetches.weight() / excess));
     }
 
+    fn remnant(self) -> Self {
+        Self(self.0.remnant())
+    }
+
     /// The types of release 0.2, traced from its code. They never change.
     fn compact_layouts() -> Option<Layouts> {
         Some(serde_json::from_str(include_str!("log-10.json")).expect("the golden files test it"))

@@ -26,14 +26,13 @@ const RESUME_DELAY: Duration = Duration::from_secs(5);
 /// race, at most one gets a quorum; the incarnations in the other give up and join it.
 pub(super) async fn found<M: Machine>(node: &Node<M>, discovery: &Discovery, plan: &Plan<'_>) -> Result<()> {
     let old_log = match node.phase() {
-        Phase::Waiting(id, old_log) if id == plan.bootstrapper.incarnation => {
-            old_log.filter(|_| plan.log.is_some())
-        }
+        Phase::Waiting(id, old_log) if id == plan.bootstrapper.incarnation => old_log,
         _ => return Err(Error::refused("another bootstrap came first")),
     };
-    let format = node.config.format();
+    let (format, is_kept) = (node.config.format(), plan.log.is_some());
     let state = off_thread(move || {
-        let mut state = old_log.map_or_else(|| Ok(M::default()), |old_log| old_log.state(format))?;
+        let old = old_log.map_or_else(|| Ok(M::default()), |old_log| old_log.state(format));
+        let mut state = if is_kept { old? } else { old.map(M::remnant).unwrap_or_default() };
         state.shed();
         encode_state(&state, 0)
     });
