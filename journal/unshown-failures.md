@@ -11,7 +11,6 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 ## Errors that a recorded bug may explain
 
 - Nine calls got `OutcomeUnknown` from a store that was only slow, and blamed "one fault after another" (`slow_saves`, seed 121; [the twelfth check](promise-check-12.md)). [Straggling requests](bugs/small_saves_fail_on_a_store_that_only_straggles.md) give that error, but in other words.
-- By reading, copies of first values share their failures, as [one user's large saves](bugs/silent_writes_of_one_workspace_fail_its_users_other_save.md) did.
 
 ## Limits of the bound that `docs/promises.md` states
 

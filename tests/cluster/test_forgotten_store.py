@@ -1,21 +1,18 @@
-"""An open bug in which masters forget which store is theirs."""
+"""Masters that give up their log still know which store is theirs."""
 
 import os
 import shutil
 import signal
 
 import pytest
-from known_issues import expect_fixed, known_issue
 from troubles import adder
 from waiting import eventually
 
 import stepwise as sw
 from harness import inject
 
-FORGOTTEN = known_issue("masters_that_give_up_a_log_take_an_empty_mount_for_their_store")
 
-
-@pytest.mark.parametrize("wiped", [1, pytest.param(2, marks=FORGOTTEN)])
+@pytest.mark.parametrize("wiped", [1, 2])
 def test_a_master_that_has_its_log_takes_no_empty_folder_for_the_store(tmp_path, wiped):
     with sw.local(1, 1, machines=1, masters=3, store=(store := tmp_path / "store")) as cluster:
         with cluster.session("night") as session:
@@ -35,4 +32,4 @@ def test_a_master_that_has_its_log_takes_no_empty_folder_for_the_store(tmp_path,
                 is_empty = not session.variables()
         except sw.Error:
             is_empty = False
-        expect_fixed(not is_empty, "the workspace opened empty")
+        assert not is_empty, "the workspace opened empty"
