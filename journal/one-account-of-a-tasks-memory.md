@@ -50,6 +50,8 @@ A new copy also brings work, since a standby repeats each write. Three ways to a
 
 - **Drop standbys when a step is refused.** That is exact. But any step that was too large would then cost a model its second copies, with no fault at all.
 - **Leave each task its own need and that of the copy's source.** A task that came back empty would never be given again what it had held.
-- **Divide a plan's need into a part for each written copy and a rest.** Chosen. The parts are scaled down until they fit what the plan was seen to need on each task, so a like task can always take the same copies.
+- **Divide a plan's need into a part for each written copy and a rest.** Chosen. Each part is the write's input and what it replaces, scaled down until the parts fit each task's free memory. So a like task can always take the same copies.
+  They were first scaled to the planner's peak. That let 15 of 18 dense layers onto a task that runs 13, since gradients arrive sooner than the planner's order has them.
+  Even 13 failed once in three runs when their order changed. So a copy first looks for a task, of either kind, that has room for the unscaled parts.
 
 A workspace's largest former step is kept as a preference, or its copies would take tomorrow's room as soon as tonight's job had ended. A new leader knows no step until that is compiled again.

@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -33,7 +34,7 @@ def shared():
         yield cluster
 
 
-@pytest.mark.parametrize(("layers", "rows"), [(3, 432_537), (18, 512)])
+@pytest.mark.parametrize(("layers", "rows"), [(3, 432_537), (15, 512)])
 def test_new_second_copies_leave_room_for_the_step(layers, rows):
     def is_mended():
         step.run(feeds)
@@ -79,8 +80,14 @@ def test_a_recovery_leaves_room_for_another_users_steps(tmp_path):
             bob.save()
             assert ada.variables()[0].homes != bob.variables()[0].homes
             cluster.remove_machine(doomed)
-            # It is given up after its grace, and then finds no room.
-            eventually(lambda: "no room" in str(error_of(bob.read, "table", [0])))
+            # Ada trains on while Bob's shard has its grace, and then finds no room.
+            with ThreadPoolExecutor(1) as pool:
+                refusal = pool.submit(
+                    eventually, lambda: "no room" in str(error_of(bob.read, "table", [0])), 40
+                )
+                while not refusal.done():
+                    train(step, 50_000)
+                refusal.result()
             train(step, 50_000, times=3)
             add_machine(1, 0, "512MiB")
             eventually(lambda: not error_of(bob.read, "table", [0]))

@@ -73,19 +73,19 @@ fn expected_memory(
     net: &Net,
     order: &[u32],
 ) -> (StepMemory, u64) {
-    let (usages, mut beside_copy) = peaks(flow, net, order, Sizes::Expected);
+    let (usages, beside_copy) = peaks(flow, net, order, Sizes::Expected);
     let free_bytes = |task| cluster.position(task).map_or(0, |at| placement.free_bytes[at]);
     let needed = |(task, usage): &(TaskId, Usage)| usage.peak_with_replaced_bytes.min(free_bytes(*task));
-    // A task's writes are not all under way at once, so each counts only for its part of what they are seen to need together.
+    // A task runs whatever is ready, so all its writes may be under way at once. They count for less only if it runs in less.
     let writers = usages.iter().filter(|(_, usage)| usage.written_bytes > 0);
-    let part = writers.map(|it| needed(it) as f64 / it.1.written_bytes as f64).fold(1.0, f64::min);
+    let part = writers.map(|it| free_bytes(it.0) as f64 / it.1.written_bytes as f64).fold(1.0, f64::min);
     let part_of = |bytes: u64| (bytes as f64 * part) as u64;
-    beside_copy.iter_mut().for_each(|bytes| *bytes = part_of(*bytes));
     let apart = |it: &(TaskId, Usage)| (it.0, needed(it).saturating_sub(part_of(it.1.written_bytes)));
     let step = StepMemory {
         by_task: usages.iter().map(|it| (it.0, needed(it))).collect(),
         apart_from_writes: usages.iter().map(apart).collect(),
         beside_copy,
+        share_that_fits: part,
     };
     let excess = usages.iter().map(|(task, usage)| usage.peak_bytes.saturating_sub(free_bytes(*task)));
     (step, excess.fold(0, u64::saturating_add))
@@ -164,6 +164,7 @@ fn peaks(flow: &Flow, net: &Net, order: &[u32], sizes: Sizes) -> (Vec<(TaskId, U
     let (mut reads, copied) = (count_reads(net), copied_shards(flow, net));
     let is_certain = (sizes == Sizes::Certain).then(|| certain_sizes(flow, net));
     let (mut on_disk, mut by_variable) = (FxHashSet::default(), vec![0; flow.graph.variables().len()]);
+    let mut of_formulas = FxHashSet::default();
     let mut held = vec![0u64; net.wires.len()];
     let mut usages: FxHashMap<Place, Usage> = FxHashMap::default();
     for work in net.in_order(order) {
@@ -189,13 +190,18 @@ fn peaks(flow: &Flow, net: &Net, order: &[u32], sizes: Sizes) -> (Vec<(TaskId, U
         {
             on_disk.extend(work.outputs());
         }
+        if matches!(work.action, Some(Action::InSlices(_))) {
+            of_formulas.extend(work.outputs());
+        }
         let usage = usages.entry(work.place).or_default();
         if let Some(Action::Write(shard, kinds)) = &work.action {
             let replaces = kinds.iter().any(|kind| matches!(kind, UpdateKind::Assign | UpdateKind::Add))
                 && !work.inputs.iter().any(|wire| on_disk.contains(wire));
             let variable = flow.graph.variable(shard.variable);
             let replaced = if replaces { shard_bytes(&[variable], shard.index as usize) } else { 0 };
-            let written = replaced + work.inputs.iter().map(|wire| held[wire.index()]).sum::<u64>();
+            // What a formula makes becomes the shard's value, and nothing was received to make it.
+            let given = work.inputs.iter().filter(|wire| !(replaces && of_formulas.contains(*wire)));
+            let written = replaced + given.map(|wire| held[wire.index()]).sum::<u64>();
             usage.replaced_bytes += replaced;
             usage.written_bytes += written;
             by_variable[shard.variable.index()] = written.max(by_variable[shard.variable.index()]);

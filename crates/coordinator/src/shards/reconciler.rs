@@ -179,7 +179,7 @@ impl Shards {
         {
             return Vec::new();
         }
-        let steps = cx.tenants.step_rooms.with_former_of(self.id);
+        let steps = cx.tenants.step_rooms.ample_for(self.id);
         let mut preferred = self.leaving_room(cx, cx.hosts(), &steps);
         cx.upkeep.charge(preferred.tasks.len() + flawed.values().map(Vec::len).sum::<usize>());
         // A copy on a flapping machine restarts the running steps as it comes, and again as it goes.

@@ -142,7 +142,7 @@ impl<'a> Sites<'a> {
         let holdings = self.metadata.catalog.values().flat_map(Entry::holdings);
         let holders: BTreeSet<_> = holdings.map(|(_, task)| task).collect();
         let used: Vec<_> = hosts.tasks.iter().map(|task| task.used_bytes).collect();
-        let steps = cx.tenants.step_rooms.with_former_of(self.id);
+        let steps = cx.tenants.step_rooms.ample_for(self.id);
         let tasks = self.leaving_room(hosts, &steps, std::iter::empty()).tasks.into_iter().zip(used);
         let host = |(task, used): (stepwise_planner::Task, u64)| {
             let memory = task.spec.memory_bytes;

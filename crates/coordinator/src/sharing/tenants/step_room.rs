@@ -24,6 +24,8 @@ pub(crate) struct StepRoom {
     /// What it needs whichever copies a task has, and what it needs for each copy of a variable's shards.
     apart_from_writes: BTreeMap<TaskId, u64>,
     beside_copy: BTreeMap<VariableId, u64>,
+    /// The same in the worst order, for which its tasks may not have had room even then.
+    most_beside_copy: BTreeMap<VariableId, u64>,
 }
 
 /// That of every compiled step that has had a plan.
@@ -52,6 +54,7 @@ impl StepRoom {
         raise(&mut self.by_task, other.by_task.clone());
         raise(&mut self.apart_from_writes, other.apart_from_writes.clone());
         raise(&mut self.beside_copy, other.beside_copy.clone());
+        raise(&mut self.most_beside_copy, other.most_beside_copy.clone());
         self
     }
 }
@@ -78,9 +81,10 @@ impl StepRooms {
         own.fold(StepRoom::default(), |most, (_, room)| most.cover(room))
     }
 
-    /// The same, along with the largest of its former steps.
-    pub fn with_former_of(&self, id: WorkspaceId) -> StepRoom {
-        self.former.get(&id).into_iter().fold(self.of(id), StepRoom::cover)
+    /// What its copies should leave if they can: the need of those steps and of its largest former one, in the worst order.
+    pub fn ample_for(&self, id: WorkspaceId) -> StepRoom {
+        let room = self.former.get(&id).into_iter().fold(self.of(id), StepRoom::cover);
+        StepRoom { beside_copy: room.most_beside_copy.clone(), ..room }
     }
 }
 
@@ -95,10 +99,13 @@ impl Context {
         let room = match model.step_memory() {
             Some(memory) => {
                 let written = variables.iter().copied().zip(memory.beside_copy.iter().copied());
+                let written = written.filter(|&(_, bytes)| bytes > 0);
+                let fitting = |(id, bytes)| (id, (bytes as f64 * memory.share_that_fits) as u64);
                 StepRoom {
                     by_task: memory.by_task.clone(),
                     apart_from_writes: memory.apart_from_writes.clone(),
-                    beside_copy: written.filter(|&(_, bytes)| bytes > 0).collect(),
+                    beside_copy: written.clone().map(fitting).collect(),
+                    most_beside_copy: written.collect(),
                 }
             }
             None => {
