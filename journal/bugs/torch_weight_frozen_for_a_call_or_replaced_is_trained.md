@@ -6,6 +6,6 @@
 
 **Cause.** `requires_grad` was read only by the optimizer, and of the first tensor.
 
-**Fix.** Replaced tensors are followed, and a new tie is refused. So is a gradient through a call during which the weight was frozen. To stop that gradient in the graph would change the step of every frozen table, and keep its bags from being pooled beside its shards.
+**Fix.** Replaced tensors are followed, and a new tie is refused. So is a gradient through a call during which the weight was frozen. To stop that gradient in the graph would change the step of every frozen table, and keep its bags from being pooled beside its shards. The first program does not expect a refusal at `minimize`, and now stops there.
 
 **Test.** `tests/with_torch/test_later_calls.py`, and `tests/torch_programs/test_namesakes.py` without PyTorch.

@@ -6,7 +6,7 @@
 
 **Cause.** `Graph.variable` compares the shape, the type, the shards and the initializer, but not `trainable`.
 
-**Fix.** The variable notes that its declarations disagree. An optimizer that would choose it by `trainable` then raises, until that is set. To follow the last declaration would let a second, frozen view freeze a model in silence. To refuse the declaration itself would break programs that only want to read the variable. The first program expects a refusal there, so it now stops with the `GraphError` of `minimize`.
+**Fix.** The variable notes that its declarations disagree. An optimizer that would choose it by `trainable` then raises, until that is set. Our first fix compared a declaration with the value that had been set, and so refused a frozen layer that was made again. To follow the last declaration would let a second, frozen view freeze a model in silence. To refuse the declaration itself would break programs that only want to read the variable. The first program expects a refusal there, so it now stops with the `GraphError` of `minimize`.
 
 **Cost.** None.
 

@@ -262,7 +262,10 @@ def test_a_weight_that_is_named_after_a_table_does_not_grow_with_it(nights, is_k
         g = sw.Graph()
         table = sw.nn.KeyedEmbedding(g, "t", rows, 2) if is_keyed else g.variable("t", (rows, 2))
         ids, fallback = g.input("ids", 8, "int64"), sw.nn.Embedding(g, "t/fallback", 16, 2)
-        nights[0].compile(updates=sw.optim.Adagrad().minimize((table[ids] + fallback(ids)).sum())).run(IDS)
+        own = ids if is_keyed else sw.hash(ids) % rows
+        loss = (table[own] + fallback(sw.hash(-ids) % 15)).sum()
+        loss += 0 if is_keyed else g.variable("t/bias", rows)[own].sum()
+        nights[0].compile(updates=sw.optim.Adagrad().minimize(loss)).run(IDS)
         return table
 
     nights[0].grow(train_both(16), 2)

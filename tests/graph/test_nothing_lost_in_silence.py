@@ -20,7 +20,7 @@ def test_declarations_that_disagree_on_trainable_must_be_settled_before_an_optim
     assert g.variable("table", (2,), trainable=not first) is table
     sw.optim.SGD(1).minimize(head.sum())
     sw.optim.SGD(1).minimize(loss := (table + head).sum(), [head])
-    with pytest.raises(sw.GraphError, match=f"trainable={first}, and was declared again"):
+    with pytest.raises(sw.GraphError, match=f"trainable={first}, and at"):
         sw.optim.SGD(1).minimize(loss)
     table.trainable = not first
     with sw.serial() as session:
@@ -98,3 +98,11 @@ def test_a_scan_over_no_rows_keeps_the_lengths_of_its_rows(session):
     step = session.compile([doubled, sw.grad(doubled.sum(), x)])
     for rows in 0, 2:
         np.testing.assert_array_equal(step.run({x: np.ones((rows, 5))}).value, np.full((2, rows, 5), 2))
+
+
+def test_a_layer_that_has_been_frozen_can_be_made_again_to_share_it(session):
+    g = sw.Graph()
+    sw.nn.Embedding(g, "words", 2, 1, init=1).weight.trainable = False
+    loss = (sw.nn.Embedding(g, "words", 2, 1, init=1)([0]) + g.variable("w", ())).sum()
+    session.compile(updates=sw.optim.SGD(1).minimize(loss)).run()
+    assert session.read("words/weight").all()

@@ -184,3 +184,10 @@ def test_a_padding_row_that_would_be_ignored_is_refused():
         { scaled = Neg(table)  y = Gather(scaled, x) }""")
     with pytest.raises(sw.GraphError, match="no Gather picks"):
         sw.onnx.load(proto, padding_idx={"table": 0})
+
+
+def test_a_float_that_a_subgraph_takes_for_a_length_stays_a_constant(session):
+    proto = model_of("""g (float[1, 1, 2] x) => (float[1, 2] y) { y = Scan<num_scan_inputs = 1, body =
+        f (float[1, 2] a) => (float[2] b) <float[1] n = {2}>
+            { s = Cast<to = 7>(n)  b = Reshape(a, s) }>(x) }""")
+    assert session.compile(sw.onnx.load(proto, sw.Graph())(sw.ones((1, 1, 2)))).run().value.shape == (1, 2)

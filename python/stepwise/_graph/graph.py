@@ -191,7 +191,7 @@ class Graph:
             is_fallback = name in self._warm_starts and not isinstance(init, Import)
             if digest not in (None, self._initializers[name]) and not is_fallback:
                 warn_of_unused_initializers([name], f"it was declared at {existing.origin}. {_AFRESH}")
-            if bool(trainable) != bool(existing.trainable):
+            if bool(trainable) != existing._was_declared_trainable:
                 existing._disputed_at = origin
             existing.copies = max(existing.copies, copies)
             self._nodes.native.raise_copies(existing._index, copies)

@@ -45,7 +45,7 @@ class Variable(Tensor):
 
     __slots__ = (
         "_changes", "_disputed_at", "_frozen_uses", "_index", "_original", "_refusal", "_role", "_trainable",
-        "copies", "name", "origin", "shards",
+        "_was_declared_trainable", "copies", "name", "origin", "shards",
     )  # fmt: skip
 
     shape: tuple[int, ...]
@@ -76,6 +76,7 @@ class Variable(Tensor):
         super().__init__(nodes, read)
         self._index, self.name, self.shards, self.copies = index, name, shards, copies
         self._trainable, self.origin = trainable, origin
+        self._was_declared_trainable = bool(trainable)
         self._original: Any = None
         """The PyTorch parameter whose `requires_grad` stands for `trainable`, until that is set."""
         self._frozen_uses: list[tuple[int, int]] = []
@@ -119,8 +120,8 @@ class Variable(Tensor):
         if self._disputed_at is not None and self._role in (None, "Weight"):
             raise graph_error(
                 f"variable {self.name!r}",
-                f"it has trainable={self.trainable}, and was declared again at {self._disputed_at} with the "
-                "opposite. Set its `trainable` to the one you mean, or begin again with a new sw.Graph()",
+                f"it was declared with trainable={self._was_declared_trainable}, and at {self._disputed_at} "
+                "with the opposite. Set its `trainable` to the one you mean, or begin with a new sw.Graph()",
             )
         return self.trainable
 

@@ -11,7 +11,7 @@ import numpy as np
 from stepwise._graph import delays
 from stepwise._graph.arguments import as_int
 from stepwise._graph.graph import Graph
-from stepwise._graph.hashed_tables import RECORD, hashes_in
+from stepwise._graph.hashed_tables import RECORD, hashes_in, hashes_of
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tables import KEYS, is_by_key, parts_of
 from stepwise._graph.variable import Variable
@@ -98,14 +98,23 @@ def without_other_weights(variables: list[VariableInfo], table: Variable | str) 
     """Leaves out weights that are only named after the table, and their state. Its graph knows them."""
     if isinstance(table, str):
         return variables
-    upkeep = table.graph._upkeeps.get(table.name)
+    upkeep, native = table.graph._upkeeps.get(table.name), table._nodes.native
     state = {it.name for it in upkeep.state()} if upkeep else set()
-    weights = tuple(
-        f"{it.name}/"
-        for it in parts_of(table.name, table.graph.variables).values()
-        if it._role == "Weight" or (it._role is None and it.trainable and not it._changes)
-        if it.name not in state
-    )
+    slots = {table._nodes.value(it.slots) for it in upkeep.lookups} if upkeep else set()
+    own_ids, own_hashes = native.id_sources(table._index, {})[-1], hashes_of(table)[1]
+
+    def stands_alone(variable: Variable) -> bool:
+        is_weight = variable._role == "Weight" or (variable._role is None and variable.trainable)
+        if not is_weight or variable.name in state or variable.shape[:1] != table.shape[:1]:
+            return False
+        if not (ids := native.id_sources(variable._index, {})[-1]):
+            return variable._role == "Weight"
+        # One that the table's own ids look up, as a bias may be, grows with it.
+        hashes = hashes_of(variable)[1]
+        return slots.isdisjoint(ids) if upkeep else hashes != own_hashes or not (hashes or ids & own_ids)
+
+    parts = parts_of(table.name, table.graph.variables).values()
+    weights = tuple(f"{it.name}/" for it in parts if stands_alone(it))
     return [it for it in variables if not f"{it.name}/".startswith(weights)]
 
 

@@ -6,6 +6,7 @@ import collections
 
 from onnx import AttributeProto, GraphProto, ModelProto, TensorProto, helper
 
+from stepwise.onnx._support import walk
 from stepwise.onnx._training import all_nodes
 
 
@@ -36,5 +37,11 @@ def _subgraphs(model: ModelProto) -> list[GraphProto]:
 
 
 def _weights(graph: GraphProto) -> list[TensorProto]:
-    inputs, floats = {it.name for it in graph.input}, (TensorProto.FLOAT, TensorProto.DOUBLE)
-    return [it for it in graph.initializer if it.data_type in floats and it.name not in inputs]
+    """Its floats, but for the defaults of its inputs, and those that stand for counts."""
+    floats, others = (TensorProto.FLOAT, TensorProto.DOUBLE), {it.name for it in graph.input}
+    for node in walk(graph.node):
+        if node.op_type == "OneHot":
+            others.add(node.input[1])
+        elif node.op_type == "Cast" and any(it.name == "to" and it.i not in floats for it in node.attribute):
+            others.add(node.input[0])
+    return [it for it in graph.initializer if it.data_type in floats and it.name not in others]

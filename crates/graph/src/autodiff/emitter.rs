@@ -79,7 +79,10 @@ impl Graph {
             Vec::from_iter(values.iter().flat_map(|&it| lengths(it).map(move |length| (it, length))));
         let mut seen = HashSet::new();
         while let Some((value, length)) = pending.pop() {
-            if lengths(value).fold(1, usize::saturating_mul) < least || !seen.insert((value, length)) {
+            if !self.from_shards.contains(&value.node)
+                || lengths(value).fold(1, usize::saturating_mul) < least
+                || !seen.insert((value, length))
+            {
                 continue;
             }
             let node = self.node(value.node);

@@ -1,6 +1,6 @@
 mod infer;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,9 @@ pub struct Graph {
     /// For the last node of each fused operation that was added as its definition: the fused node, and the values that stand for its outputs.
     #[serde(skip)]
     pub(crate) expansions: HashMap<NodeId, (NodeId, Vec<Value>)>,
+    /// The nodes that were added to follow from the whole of a sharded variable.
+    #[serde(skip)]
+    pub(crate) from_shards: HashSet<NodeId>,
 }
 
 impl PartialEq for Graph {
@@ -71,6 +74,11 @@ impl Graph {
             // There is a row for each id.
             Op::SumRows { .. } | Op::ListRows(_) => outputs[1].dims[0] = outputs[0].dims[0],
             _ => {}
+        }
+        if matches!(op, Op::Read(it) if self.variable(it).shards > 1)
+            || inputs.iter().any(|input| self.from_shards.contains(&input.node))
+        {
+            self.from_shards.insert(id);
         }
         self.nodes.push(Node { op, inputs: inputs.to_vec(), after, outputs, replicas, constraint, origin });
         Ok(id)
