@@ -193,13 +193,14 @@ def test_a_record_of_that_release_is_in_doubt_if_its_source_had_another_name(tmp
         data = sw.data.parquet(g := sw.Graph(), "old", add(tmp_path, 0) / "0.parquet", {"id": "int64"}, 10)
         seen = g.variable("seen", MOST_FILES * ROWS, "int64")
         sw.fit(source.compile(updates=seen.scatter_add(data.batch()["id"], 1)), data)
-        sw.fit(*night(night_1, tmp_path / "later", init=sw.init.warm("source"), only_new=True))
+        sw.fit(*night(night_1, tmp_path / "later", init=sw.init.warm("source"), only_new=True), steps=2)
         make_weights(old, sw.init.warm("source"))
         for name in [it.name for it in old.variables() if it.name != "seen"]:
             old.drop(name)
         as_release_0_3_wrote(old, night_1, "train")
+        assert sw.fit(*night(old, tmp_path / "later", only_new=True)).steps
         step, data = night(old, tmp_path, only_new=True)
-        with pytest.raises(sw.InvalidRequest, match="no whole record"):
+        with pytest.raises(sw.InvalidRequest, match="kept no record"):
             sw.fit(step, data)
         data.resume(old, already_read="0.parquet")
         assert train(old, tmp_path, 2) == [1, 1, 1]
@@ -475,3 +476,5 @@ def test_nor_in_an_evaluation(tmp_path, name, is_warm):
             other,
         )
         assert score([1, 2]) == 1
+        with pytest.raises(sw.InvalidRequest) if name == "train" or is_warm else contextlib.nullcontext():
+            score(["1", "2"])

@@ -10,10 +10,11 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::consignments::Consignments;
-use super::upload_server::GRANT_WAIT;
 
 /// A connection to a depot is closed once it has named no parcel that is there for this long. Clients close theirs sooner.
 const IDLE: Duration = Duration::from_secs(60);
+/// A connection is closed if the leader has not said in this time whose a parcel is. The client then goes through the leader.
+const CONSIGNMENT_WAIT: Duration = Duration::from_secs(5);
 /// The largest request to a depot that is read.
 const MOST_REQUEST_BYTES: usize = PIECE_BYTES + (1 << 10);
 /// A depot's small answers share a write up to this size.
@@ -68,7 +69,7 @@ impl DepotServer {
                     timeout(IDLE, next).await.ok()??
                 }
             };
-            let (answer, report) = timeout(GRANT_WAIT, self.answer(&peer, request)).await.ok()?;
+            let (answer, report) = timeout(CONSIGNMENT_WAIT, self.answer(&peer, request)).await.ok()?;
             if let Some(report) = report
                 && let Some(reports) = self.reports.borrow().as_ref().and_then(|it| it.upgrade())
             {

@@ -37,7 +37,7 @@ const MOST_PIECE_BYTES: usize = 256 << 20;
 /// What a piece may have beside its ids and values.
 const MOST_STRUCTURE_BYTES: usize = 1 << 10;
 /// A client may get here before the leader's grant does.
-pub(super) const GRANT_WAIT: Duration = Duration::from_secs(5);
+const GRANT_WAIT: Duration = Duration::from_secs(5);
 /// A connection that brings no piece for this long is closed.
 const IDLE: Duration = Duration::from_secs(60);
 /// An upload's budget is remembered for this long after its lease, unless a leader says that it has ended.

@@ -35,6 +35,8 @@ class Heritage(NamedTuple):
     is_unknown: bool = False
     renamed: tuple[State, ...] = ()
     """The records of the source's datasets, if none of them has this one's name."""
+    is_partial: bool = False
+    """Whether the dataset's own record began after the weights had been trained on unknown files."""
 
     def is_plain(self) -> bool:
         """Whether the dataset's own record is all there is to it."""
@@ -49,6 +51,8 @@ def review(session: Session, name: str, own: State, model: Model) -> Heritage:
         # Release 0.3 brought a source's record only if it had this name.
         is_settled = mark_of(own) and (has_untagged or not Ledger.is_old(own.pages["files0"]))
         found = Heritage() if is_settled else _without_origin(session, name, model, held)
+        if mark_of(own) and found.is_unknown:
+            found = Heritage(is_partial=True)
         return found._replace(token=origin.token if origin and model.trained else 0)
     copy = _read(session, folder_of(name, origin.copy), held) if origin.record == Record.COPIED else None
     if origin.record == Record.EMPTY:

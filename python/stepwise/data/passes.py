@@ -134,15 +134,13 @@ class _Past:
         """Refuses those files, and new ones that may be a compaction of them, until the program speaks."""
         found = self._match(self._foreign)
         gone = self._find_gone(self._foreign, set(range(len(self._foreign))).difference(found))
-        if is_vouched:
+        if is_vouched or self._wanted.files_expire:
             self._foreign = [
                 it._replace(folder=0) if at in gone else it for at, it in enumerate(self._foreign)
             ]
-            return
-        for at, file in enumerate(self.files):
-            if self.found[at] is None and (
-                found[at] is not None or (gone and file.rows and not self._wanted.files_expire)
-            ):
+            gone.clear()
+        for at, file in () if is_vouched else enumerate(self.files):
+            if self.found[at] is None and (found[at] is not None or (gone and file.rows)):
                 raise Refusal(
                     f"has files such as {file.name} that are, or stand in the place of, files that its "
                     f"model's source has read under another dataset's name. {_SAY_WHAT_WAS_READ}"
@@ -362,11 +360,12 @@ def afresh(wanted: Wanted, state: State, position: int) -> Plan:
 def check_meanings(survey: Survey, first_pages: Collection[tuple[np.ndarray, bool]]) -> None:
     """Refuses a column that has meant something else, and never this, in the ledgers of a model's training.
 
-    Each page comes with whether it is of the same dataset. The others may be those of other models.
+    Each page comes with whether it is of the same dataset, which decides. Others may be of other models.
     """
     ledgers = [(Ledger.meanings_in(page), is_same) for page, is_same in first_pages]
     for (source, role), (kind, is_stated) in survey.meanings.items():
         kinds = [(it, is_same) for meanings, is_same in ledgers if (it := kind_in(meanings, (source, role)))]
+        kinds = [it for it in kinds if it[1]] or kinds
         for before, is_same in () if is_stated or kind in dict(kinds) else kinds:
             if is_same or is_mendable(role, before, kind):
                 why = mismatch(source, role, (before, "the files before"), (kind, "these"))
@@ -384,6 +383,7 @@ def next_new_pass(
     """Like `next_pass`, for `only_new`."""
     past, is_vouched = _Past(wanted, heritage.state or state), already_read is not None
     past.adopt(heritage.renamed)
+    past.is_partial |= heritage.is_partial
     is_under_way = state.last[:2] == wanted.this[:2] and state.position < state.last.steps
     goes_on = is_under_way and not (already_read or heritage.state)
     if not is_vouched:
@@ -396,6 +396,7 @@ def next_new_pass(
             return None
         entries = past.with_foreign(past.ledger.entries)
         ledger = past.ledger._replace(meanings=past.meanings(), entries=entries, is_planned=True)
+        ledger = ledger._replace(is_partial=past.is_partial)
         # The variables are made without samples, since a graph cannot know that they will be new.
         if not ledger.sampled_columns:
             if not is_vouched:
