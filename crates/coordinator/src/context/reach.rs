@@ -53,7 +53,11 @@ impl Context {
             Some(Outage::Gone) => (Duration::ZERO, "has no task to live on yet".into()),
             Some(outage) => {
                 let since = if let Outage::Since(since) = outage { since } else { Duration::ZERO };
-                (since, format!("is on {}, which cannot be reached", self.task_name(home)))
+                let mut why = format!("is on {}, which cannot be reached", self.task_name(home));
+                if self.members.lacks_room && self.is_given_up(home, false) {
+                    why += ", and the tasks that are up have no room for it beside their shards and steps. Add tasks, or drop variables";
+                }
+                (since, why)
             }
         };
         Err(Wait::Trouble(since, format!("shard {shard} of '{variable}' {why}")))
