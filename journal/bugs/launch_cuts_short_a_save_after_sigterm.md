@@ -8,8 +8,10 @@
 
 **Fix.** `launch/_command.py` keeps an idle process in its group, whose death shows that the group was signalled. Otherwise it passes the signal on: SIGINT to all the command's processes, and SIGTERM to each whose parent has gone. It then waits for them all. It knows them by a variable in their environment.
 
+The next test pass found that a script which passes SIGTERM on and exits had its program told twice, and that a background job kept the cluster after Ctrl-C. A shell that exits with 143 is now taken to have passed it on, and processes that ignore SIGINT are not waited for. A script that traps SIGTERM around a foreground program still keeps it from that, as it does with no launcher. From outside it looks like one that has passed it on.
+
 A process group for the command was rejected. It would lose the terminal, Ctrl-Z and a SIGKILL to the launcher's group, and a signal to a whole job would still come twice.
 
 **Test.** `test_a_signal_reaches_the_program_once_and_it_has_time_to_save` and the test after it, in `tests/launch/test_signals.py`.
 
-**Cost.** A signal to the launcher alone is passed on half a second later. A background job that ignores Ctrl-C keeps the cluster until the second.
+**Cost.** A signal to the launcher alone is passed on half a second later.

@@ -3,7 +3,8 @@
 from concurrent.futures import wait
 
 import pytest
-from troubles import FOR_EVER, adder, counting_step, error_of, frozen, in_background
+from troubles import FOR_EVER, adder, bucket_in, counting_step, error_of, frozen, in_background
+from waiting import eventually
 
 import stepwise as sw
 from stepwise._session.remote import _Pinned
@@ -53,3 +54,29 @@ def test_a_reshard_waits_for_the_machines_to_join_a_new_leader():
             cluster.status()
             wait([reshard], 2)
         assert not reshard.exception(), repr(reshard.exception())
+
+
+@pytest.fixture
+def bucket(tmp_path):
+    with bucket_in(tmp_path) as bucket:
+        yield bucket
+
+
+@pytest.fixture
+def on_bucket(bucket):
+    with sw.local(3, 1, machines=4, store=bucket.url) as cluster:
+        yield cluster
+
+
+def test_a_shard_with_two_copies_moves_twice_during_a_save(bucket, on_bucket):
+    session, writes = on_bucket.session(), []
+    step = adder(session, "w", (1000,), copies=2)
+    step.run()
+    bucket.before, bucket.holds_parts_until = lambda it: writes.append(it.writes_part), bucket.ended
+    session.start_save()
+    eventually(lambda: any(writes))
+    step.run()
+    moves = in_background(lambda: [session.move("w") for _ in range(2)])
+    wait([moves], 5)
+    bucket.ended.set()
+    assert not moves.exception(), repr(moves.exception())

@@ -8,6 +8,7 @@ import signals
 from waiting import eventually
 
 import stepwise as sw
+from stepwise._session.remote import _Pinned
 
 
 @pytest.fixture
@@ -68,3 +69,19 @@ def test_a_variable_that_a_restore_brings_back_has_both_copies_at_its_first_step
         session.restore(checkpoint)
         step.run()
         assert all(session.variables()[0].standbys), "a step committed on one copy"
+
+
+def test_a_read_from_before_the_save_starts_again_once_its_shard_has_been_reloaded(cluster, monkeypatch):
+    other, g, fetch = cluster.session("w"), sw.Graph(), _Pinned._fetch
+    big, head = g.variable("big", (1_000_000, 32), shards=1), g.variable("head", (), copies=2)
+    write, step = other.compile(updates=big.add(1)), other.compile(updates=head.add(1))
+    write.run()
+
+    def reload_and_fetch(*arguments):
+        monkeypatch.undo()
+        write.run(), other.save(), step.run()
+        kill_home_of("big", cluster, other)
+        return fetch(*arguments)
+
+    monkeypatch.setattr(_Pinned, "_fetch", reload_and_fetch)
+    assert (cluster.session("w").read("big") == 2).all() and not other.losses()

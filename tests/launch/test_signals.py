@@ -100,6 +100,8 @@ def test_an_interrupted_command_keeps_its_cluster_until_it_has_saved(start, send
         ("{}; true", os.kill, signal.SIGINT),
         ("{}; true", os.kill, signal.SIGTERM),
         ("{}; true", os.killpg, signal.SIGTERM),
+        ("{} & trap 'kill $!' TERM; wait", os.kill, signal.SIGTERM),
+        ("sleep 600 >/dev/null & exec {}", os.killpg, signal.SIGINT),
     ],
 )
 def test_a_signal_reaches_the_program_once_and_it_has_time_to_save(start, tmp_path, line, send, number):

@@ -24,6 +24,7 @@ MARK = "STEPWISE_LAUNCH"
 class Member(NamedTuple):
     parent: int
     group: int
+    ignores_sigint: bool
 
 
 def run(command: list[str], environment: dict[str, str]) -> int:
@@ -60,6 +61,9 @@ def see_out(
         untold -= group
         send(set() if has_reached_group else group, number)
     while family:
+        # A shell ends with this status if it has trapped the signal in `wait`, which it does to pass that on.
+        if process.poll() == 128 + number:
+            untold.clear()
         # A parent may pass it on itself, or need its workers while it saves.
         eldest = {pid for pid, member in family.items() if member.parent not in family}
         send(eldest & untold, number)
@@ -68,6 +72,10 @@ def see_out(
             send(set(family), signal.SIGKILL)
         time.sleep(POLL_SECONDS)
         family = family_of(process, mark)
+        # A shell's background jobs never hear of Ctrl-C.
+        are_deaf = number == signal.SIGINT and all(member.ignores_sigint for member in family.values())
+        if are_deaf and process.poll() is not None:
+            return
 
 
 def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
@@ -79,8 +87,9 @@ def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
             if is_command or (
                 os.getsid(pid) == os.getsid(0) and mark.encode() in (folder / "environ").read_bytes()
             ):
-                _, parent, group, *_ = (folder / "stat").read_bytes().rpartition(b")")[2].split()
-                family[pid] = Member(int(parent), int(group))
+                fields = (folder / "stat").read_bytes().rpartition(b")")[2].split()
+                parent, group, ignored = (int(fields[at]) for at in (1, 2, 30))
+                family[pid] = Member(parent, group, bool(ignored >> (signal.SIGINT - 1) & 1))
     return family
 
 

@@ -266,6 +266,12 @@ impl Snapshots {
                 cx.out.reply(read.caller, Ok(Reply::Done));
                 continue;
             }
+            // The shard's copy was made or loaded after the snapshot was taken, so the reader must start again.
+            if self.chore_batches.has_lost_version(chore_batch) {
+                self.chore_batches.cancel(cx, chore_batch);
+                cx.out.refuse(read.caller, Error::snapshot_gone());
+                continue;
+            }
             match self.chore_batches.run(cx, shards, chore_batch) {
                 None => {
                     shards_being_read += self.chore_batches.shards_in(chore_batch);
