@@ -8,7 +8,7 @@
 
 **Fix.** `launch/_command.py` keeps an idle process in its group, whose death shows that the group was signalled. Otherwise it passes the signal on: SIGINT to all the command's processes, and SIGTERM to each whose parent has gone. It then waits for them all. It knows them by a variable in their environment.
 
-The next test pass found that a script which passes SIGTERM on and exits had its program told twice, and that a background job kept the cluster after Ctrl-C. A shell that exits with 143 is now taken to have passed it on, and processes that ignore SIGINT are not waited for. A script that traps SIGTERM around a foreground program still keeps it from that, as it does with no launcher. From outside it looks like one that has passed it on.
+Scripts that trap the signal needed [more](launch_signals_a_wrapped_program_twice_or_never.md).
 
 A process group for the command was rejected. It would lose the terminal, Ctrl-Z and a SIGKILL to the launcher's group, and a signal to a whole job would still come twice.
 

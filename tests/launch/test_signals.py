@@ -101,13 +101,17 @@ def test_an_interrupted_command_keeps_its_cluster_until_it_has_saved(start, send
         ("{}; true", os.kill, signal.SIGTERM),
         ("{}; true", os.killpg, signal.SIGTERM),
         ("{} & trap 'kill $!' TERM; wait", os.kill, signal.SIGTERM),
+        ("{} & trap 'kill $!' TERM; wait; sleep 1", os.kill, signal.SIGTERM),
+        ("trap : TERM; {}; true", os.kill, signal.SIGTERM),
+        ("{} & wait", os.kill, signal.SIGTERM),
+        ("sleep 600 >/dev/null & exec {}", os.kill, signal.SIGTERM),
         ("sleep 600 >/dev/null & exec {}", os.killpg, signal.SIGINT),
     ],
 )
 def test_a_signal_reaches_the_program_once_and_it_has_time_to_save(start, tmp_path, line, send, number):
     (tmp_path / "train.py").write_text(COUNTS_SIGNALS)
     size, line = ("--parameter-tasks=1", "--compute-tasks=1"), line.format(f"{sys.executable} train.py")
-    launcher = start(executable(), "launch", "slurm", *size, "--", "sh", "-c", line)
+    launcher = start(executable(), "launch", "slurm", *size, "--", "bash", "-c", line)
     send(launcher.pid, number)
     assert launcher.communicate(timeout=60)[0].split() == [b"%d" % number]
 

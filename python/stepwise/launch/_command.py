@@ -17,6 +17,7 @@ from typing import NamedTuple
 ECHO_SECONDS = 0.5
 """Signals this close together are one, sent both to the launcher and to its group."""
 POLL_SECONDS = 0.05
+SHELLS = frozenset({"sh", "bash", "dash", "ksh", "zsh"})
 MARK = "STEPWISE_LAUNCH"
 """By this variable the command's processes are known, even once their parents have gone."""
 
@@ -24,7 +25,16 @@ MARK = "STEPWISE_LAUNCH"
 class Member(NamedTuple):
     parent: int
     group: int
-    ignores_sigint: bool
+    ignored: int
+    """A bit for each signal that it ignores."""
+    is_shell: bool
+
+    def ignores(self, number: int) -> bool:
+        return bool(self.ignored >> (number - 1) & 1)
+
+    def is_in_background(self) -> bool:
+        """A shell has its background jobs ignore these, and may ignore SIGQUIT itself."""
+        return self.ignores(signal.SIGINT if self.is_shell else signal.SIGQUIT)
 
 
 def run(command: list[str], environment: dict[str, str]) -> int:
@@ -32,6 +42,7 @@ def run(command: list[str], environment: dict[str, str]) -> int:
     heard: list[tuple[float, int]] = []
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda number, _: heard.append((time.monotonic(), number)))
+    signal.signal(signal.SIGQUIT, signal.SIG_DFL)  # Or a launcher in the background would hand that on.
     mark = uuid.uuid4().hex
     with (
         subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as witness,
@@ -54,28 +65,35 @@ def see_out(
 ) -> None:
     """Passes the first signal on to those that lack it, and waits until none is left."""
     (first_at, number), family = heard[0], family_of(process, mark)
-    untold = set(family)
+    untold, is_script = set(family), process.pid in family and family[process.pid].is_shell
     # A shell takes no notice of SIGINT until its child ends, so that goes to all at once, as from a terminal.
     if has_reached_group or number == signal.SIGINT:
         group = {pid for pid, member in family.items() if member.group == os.getpgrp()}
         untold -= group
         send(set() if has_reached_group else group, number)
     while family:
-        # A shell ends with this status if it has trapped the signal in `wait`, which it does to pass that on.
-        if process.poll() == 128 + number:
+        # A script that the signal did not kill has trapped it, and sees to its background jobs itself.
+        if is_script and (status := process.poll()) is not None and status >= 0:
             untold.clear()
-        # A parent may pass it on itself, or need its workers while it saves.
-        eldest = {pid for pid, member in family.items() if member.parent not in family}
-        send(eldest & untold, number)
-        untold -= eldest
+        due = {pid for pid in untold & family.keys() if is_due(family[pid], family, untold)}
+        send(due, number)
+        untold -= due
         if heard[-1][0] - first_at > ECHO_SECONDS:
             send(set(family), signal.SIGKILL)
         time.sleep(POLL_SECONDS)
         family = family_of(process, mark)
         # A shell's background jobs never hear of Ctrl-C.
-        are_deaf = number == signal.SIGINT and all(member.ignores_sigint for member in family.values())
+        are_deaf = number == signal.SIGINT and all(member.ignores(number) for member in family.values())
         if are_deaf and process.poll() is not None:
             return
+
+
+def is_due(member: Member, family: dict[int, Member], untold: set[int]) -> bool:
+    """Whether no parent is left to pass a signal on. One that is may also need its workers while it saves."""
+    if (parent := family.get(member.parent)) is None:
+        return True
+    # A shell runs no trap until its foreground job has ended.
+    return parent.is_shell and member.parent not in untold and not member.is_in_background()
 
 
 def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
@@ -89,7 +107,7 @@ def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
             ):
                 fields = (folder / "stat").read_bytes().rpartition(b")")[2].split()
                 parent, group, ignored = (int(fields[at]) for at in (1, 2, 30))
-                family[pid] = Member(parent, group, bool(ignored >> (signal.SIGINT - 1) & 1))
+                family[pid] = Member(parent, group, ignored, (folder / "exe").resolve().name in SHELLS)
     return family
 
 
