@@ -227,8 +227,8 @@ impl Cluster {
     }
 
     /// Records the store's identity, unless that is known or the location has yet to prove itself.
-    pub fn note_store_identity(&mut self) -> anyhow::Result<()> {
-        if self.record.store.learn_identity(&self.folder) {
+    pub fn note_store_identity(&mut self, is_awaited: bool) -> anyhow::Result<()> {
+        if self.record.store.learn_identity(&self.folder, is_awaited) {
             self.folder.write_record(&self.record)
         } else {
             Ok(())
@@ -317,7 +317,7 @@ impl Drop for Cluster {
         drop(std::mem::take(&mut self.forks));
         process::reap_all(Duration::from_secs(30));
         // A new store may have had none yet when the cluster came up. The next start tries again.
-        let _ = self.note_store_identity();
+        let _ = self.note_store_identity(false);
     }
 }
 

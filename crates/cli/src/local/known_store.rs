@@ -1,6 +1,6 @@
 //! The store that a data folder remembers, for `stepwise up` and `stepwise launch` alike.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ use super::folder::Folder;
 
 /// How long a store may take to show that it is the one that a data folder remembers.
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
+/// How often a new store is asked for its identity, until it has one.
+const IDENTITY_POLL: Duration = Duration::from_millis(20);
 /// The most masters that a data folder has.
 const MOST_MASTERS: usize = 9;
 /// The file in which a launch keeps its [`KnownStore`].
@@ -84,12 +86,20 @@ impl KnownStore {
     }
 
     /// Asks for the store's identity, unless that is known or the location has yet to prove itself. Says whether there is news.
-    pub fn learn_identity(&mut self, folder: &Folder) -> bool {
+    ///
+    /// A cluster may be up a moment before it has given a new store its identity, so that can be `awaited`.
+    pub fn learn_identity(&mut self, folder: &Folder, is_awaited: bool) -> bool {
         if self.store_identity.is_some() || self.tried_store.is_some() {
             return false;
         }
-        self.store_identity = identity_of(&self.location(folder));
-        self.store_identity.is_some()
+        let began = Instant::now();
+        loop {
+            self.store_identity = identity_of(&self.location(folder));
+            if self.store_identity.is_some() || !is_awaited || began.elapsed() >= STORE_PATIENCE {
+                return self.store_identity.is_some();
+            }
+            std::thread::sleep(IDENTITY_POLL);
+        }
     }
 }
 
@@ -99,9 +109,9 @@ impl Folder {
     /// Masters that begin a new log take any store. So this refuses all but the folder's own, whatever has become of their folders.
     pub fn settle_launch_store(&self, given: Option<&str>, masters: usize) -> anyhow::Result<String> {
         let logs = Vec::from_iter((0..MOST_MASTERS).filter(|&index| self.master(index).exists()));
-        let known = self.read::<KnownStore>(LAUNCH_RECORD)?;
+        let (known, has_logs) = (self.read::<KnownStore>(LAUNCH_RECORD)?, !logs.is_empty());
         // Earlier releases recorded nothing, so all that is known of their store is that it exists.
-        let is_unrecorded = !logs.is_empty() && known.is_none();
+        let is_unrecorded = has_logs && known.is_none();
         let known = known.unwrap_or_default();
         let (before, is_bound) = (known.last_found(self), known.store_identity.is_some());
         let mut known = known.settle(self, given, is_bound)?;
@@ -119,8 +129,8 @@ impl Folder {
             without_secrets(&before),
             without_secrets(&location)
         );
-        if is_unrecorded || self.master(0).exists() {
-            known.learn_identity(self);
+        if has_logs {
+            known.learn_identity(self, true);
         }
         self.write(LAUNCH_RECORD, &known)?;
         Ok(location)

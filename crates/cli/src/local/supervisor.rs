@@ -95,7 +95,7 @@ async fn wait_until_up(cluster: &mut Cluster) -> anyhow::Result<()> {
         trouble = match asked.wait_for(Duration::ZERO) {
             None => continue,
             Some(Ok(Reply::Status(status))) => match cluster.unready(&status).as_slice() {
-                [] => return cluster.note_store_identity(),
+                [] => return cluster.note_store_identity(status.store_error.is_none()),
                 names => status
                     .store_error
                     .clone()
