@@ -475,6 +475,6 @@ def test_nor_in_an_evaluation(tmp_path, name, is_warm):
             monday.compile(updates=fetch["labels"].graph.variable("sum", ()).add(fetch["logits"].sum())),
             other,
         )
-        assert score([1, 2]) == 1
-        with pytest.raises(sw.InvalidRequest) if name == "train" or is_warm else contextlib.nullcontext():
+        assert score([1, 2], **({} if name == "train" or is_warm else {"ids": "integer"})) == 1
+        with pytest.raises(sw.InvalidRequest, match="column 'user' holds"):
             score(["1", "2"])

@@ -358,7 +358,7 @@ def afresh(wanted: Wanted, state: State, position: int) -> Plan:
 
 
 def check_meanings(survey: Survey, first_pages: Collection[tuple[np.ndarray, bool]]) -> None:
-    """Refuses a column that has meant something else, and never this, in the ledgers of a model's training.
+    """Refuses a column that has meant something else in the ledgers of a model's training.
 
     Each page comes with whether it is of the same dataset, which decides. Others may be of other models.
     """
@@ -366,10 +366,15 @@ def check_meanings(survey: Survey, first_pages: Collection[tuple[np.ndarray, boo
     for (source, role), (kind, is_stated) in survey.meanings.items():
         kinds = [(it, is_same) for meanings, is_same in ledgers if (it := kind_in(meanings, (source, role)))]
         kinds = [it for it in kinds if it[1]] or kinds
-        for before, is_same in () if is_stated or kind in dict(kinds) else kinds:
-            if is_same or is_mendable(role, before, kind):
-                why = mismatch(source, role, (before, "the files before"), (kind, "these"))
-                raise Refusal(f"does not suit the model that it starts from: {why}")
+        others = [it for it, is_same in kinds if it != kind and (is_same or is_mendable(role, it, kind))]
+        if others and not is_stated:
+            why = mismatch(source, role, (others[0], "the files before"), (kind, "these"))
+            if kind in dict(kinds):
+                why = (
+                    f"earlier datasets differ in what column {source!r} holds. Give this one the name of the "
+                    "model's own, or say with `ids=` what the model was trained on"
+                )
+            raise Refusal(f"does not suit the model that it starts from: {why}")
 
 
 def has_finished(wanted: Wanted, state: State) -> bool:
