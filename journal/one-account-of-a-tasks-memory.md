@@ -55,3 +55,15 @@ A new copy also brings work, since a standby repeats each write. Three ways to a
   Even 13 failed once in three runs when their order changed. So a copy first looks for a task, of either kind, that has room for the unscaled parts.
 
 A workspace's largest former step is kept as a preference, or its copies would take tomorrow's room as soon as tonight's job had ended. A new leader knows no step until that is compiled again.
+
+## What the generated test showed
+
+`tests/cluster/test_generated_tight_tasks.py` makes a table as large as will run, and trains through saves, reads, a drain and a repair. `dd8ab6c7` fails 5 of its first 6 seeds, and 21 seeds pass now.
+[One case](bugs/dense_step_that_only_just_fits_fails_after_a_failover.md) that it does not draw is still open.
+
+## What stays outside the account
+
+- **Parts in transit, marks of changed rows and the answers to reads** have allowances of their own beside the limit, which `SECURITY.md` states. 24 forks at once, of which 4 had room, took a task of 512 MiB to 688 MiB above its start, and one of 128 MiB to 181.
+  To count them inside would refuse the loads and saves of a full task, which are what keep its data. To set room aside for them would refuse models that run today. Each is bounded, so it costs a margin and fails no neighbour that has one.
+- **Pauses of about a second,** for a plan near the limits, a large rollback or one huge batch, are of time and not of memory. Each is one call that cannot stop half way, and slicing it is a redesign of its own. They lose nothing, and are far within the 30 s of any promise.
+- **A request that makes the kernel kill a leader** [stays open](bugs/request_that_kills_a_master_at_once_is_not_traced.md). Each way to trace it would also blame honest users for other kills.

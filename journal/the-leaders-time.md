@@ -24,6 +24,11 @@ Naps under 100 ms are not taken, so a cluster with under 5,000 idle copies behav
 
 A master holds each kept byte many times: in the log's state, the leader's copy, the log's entries and two snapshots, which write a byte as nearly two. With bounds of 64 and 32 MiB the largest master peaked at 885 MiB over 24 evaluations, so they are 32 and 16. To write the fetches as byte strings would save more, but `dd8ab6c7` could not read such a snapshot during an upgrade.
 
-A log that had taken a master of `dd8ab6c7` to 1,045 MiB first opened at 1,095 MiB, since the leader's trim comes only after the resumed state has been encoded and sent. With the trim made at the resumption it opens at 746 MiB, and at 301 the next time. Over 100 further workspaces the leader held 315 to 515 MiB, still rising slowly. What else it keeps for each workspace has not been traced.
+A log that had taken a master of `dd8ab6c7` to 1,045 MiB first opened at 1,095 MiB, since the leader's trim comes only after the resumed state has been encoded and sent. With the trim made at the resumption it opens at 746 MiB, and at 301 the next time. Over 100 further workspaces the leader held 315 to 515 MiB, still rising slowly.
+
+The soak (`tests/cluster/test_soak.py`, 60 users and 1,020 workspaces on four cores, with two changes of leader) then took a master to 1,025 MiB. The guess was a leak for each workspace. But the peak was 914 MiB after only 300, with a snapshot of 164 MB,
+and the part of that which was examined was 98% kept fetches. From log version 12 those are byte strings, which no master of `dd8ab6c7` reads, and a snapshot's buffer begins large enough not to move. The two together gave a peak of 842 MiB, in one run of 269 s.
+
+100 names of one workspace took 510 MB, since each lists its parts. That had a bound for each workspace, and now has the same one for each user. To count it in `record_bytes` was rejected: it would stop the steps of a large job that has names today.
 
 To forget fetches when a session closes was rejected: a program that is run again is answered from them.

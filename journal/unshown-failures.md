@@ -19,7 +19,7 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 ## Gaps in access and limits that the documents state
 
 - A task's tensors and heap can be read by its machine's other tasks, and forked workers share one address layout. So nothing would contain a flaw of memory safety ([more](waking-tasks-together.md)).
-- A user can take a task about a quarter past its memory limit. Warm starts and saves on a slow store add up to five eighths, and an eighth for each further user ([more](a-third-attack.md)).
+- A user can take a task about a quarter past its memory limit. Warm starts, forks and saves on a slow store add up to five eighths, and an eighth for each further user ([more](one-account-of-a-tasks-memory.md#what-stays-outside-the-account)).
 - A user can fill a store that is smaller than `store_bytes`, which is 16 TiB with no quota. Each agent enforces an upload's size alone, with slack.
 - A user can pause others for about a second with a plan near the limits, tens of thousands of variables or a large rollback, and for a second a gigabyte with one huge batch.
 - TLS handshakes that succeed are not paced and count against no user. The port on which agents exchange tensors has no pacing at all.
@@ -28,10 +28,7 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 
 ## Leads, seen once or twice or only read in the code
 
-- 100 names of one workspace took 510 MB on the leader, against no limit.
-- Concurrent forks took a task to 1.7 times its limit.
 - With a limit of 256 descriptors, one user's sessions failed another's save.
-- Sparse steps failed for memory beside four snapshots.
 
 ## Reasoned, or never tried
 
