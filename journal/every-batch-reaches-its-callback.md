@@ -16,4 +16,7 @@ Only the last option was built.
 
 A callback that raises an ordinary exception counts as called. The program has heard of it, and one that stops early in that way can call `fit` again with the same callback. One that Ctrl-C or `SystemExit` ends is called again.
 
+The first build left the store to learn the count from whatever manifest came next. But a callback that saves is behind its own checkpoint, so every resumption without the log would have raised for results that it had been given.
+A count that follows a saved batch now has a manifest written, within about a second.
+
 The count is kept with the loop's entry, and so goes when [the masters forget the loop](fit-owns-its-session.md). Masters of `dd8ab6c7` keep none, so the fix begins once all have been upgraded.

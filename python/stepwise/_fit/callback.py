@@ -61,10 +61,10 @@ class Callback:
                 raise
             except Exception:
                 # The program hears of this call, as when it raises to stop early.
-                self._record(index + 1)
+                self._record(index + 1, result)
                 raise
         self._submitter.unreported.pop(index, None)
-        self._record(index + 1)
+        self._record(index + 1, result)
 
     def _result_of(self, index: int) -> Result | None:
         """Submits a batch that has committed again, which gives its first answer."""
@@ -74,10 +74,10 @@ class Callback:
         work = submitter.work(index)
         return None if work is None else submitter.settle(index, submitter.submit(work, index))
 
-    def _record(self, reported: int | None) -> None:
+    def _record(self, reported: int | None, last: Result | None = None) -> None:
         self._next = reported
         if reported is None:
             self._session._notes.reported.pop(self._prefix, None)
         else:
             self._session._notes.reported[self._prefix] = reported
-        self._session._set_reported(self._prefix, reported)
+        self._session._set_reported(self._prefix, reported, 0 if last is None else last.step)

@@ -92,8 +92,11 @@ class Backend(ABC):
     def _interrupt_loop(self, prefix: str) -> None:  # noqa: B027
         """The same for a loop that is raising. It waits only briefly, and does not fail."""
 
-    def _set_reported(self, prefix: str, batches: int | None) -> None:  # noqa: B027
-        """Tells the run's later sessions how far a loop's callback has come. It neither waits nor fails."""
+    def _set_reported(self, prefix: str, batches: int | None, step: int) -> None:  # noqa: B027
+        """Tells the run's later sessions how far a loop's callback has come. It does not fail.
+
+        It waits only if they are to report no earlier batch, since the program may then end its cluster.
+        """
 
     def _known_loops(self) -> KnownLoops:
         return KnownLoops([], [])

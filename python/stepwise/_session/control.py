@@ -207,8 +207,8 @@ def start_set_loop(connection: Connection, prefix: str, state: LoopState) -> Fut
     return connection.start({"Loop": [prefix, state]})
 
 
-def start_set_reported(connection: Connection, prefix: str, batches: int | None) -> Future[object]:
-    return connection.start({"Reported": [prefix, batches]})
+def start_set_reported(connection: Connection, prefix: str, batches: int | None, step: int) -> Future[object]:
+    return connection.start({"Reported": [prefix, batches, step]})
 
 
 def known_loops(connection: Connection) -> KnownLoops:

@@ -315,10 +315,12 @@ class RemoteSession(Session):
         with contextlib.suppress(Error):
             ends_within(control.start_set_loop(self._connection, prefix, "Interrupted"), FAREWELL_SECONDS)
 
-    def _set_reported(self, prefix: str, batches: int | None) -> None:
+    def _set_reported(self, prefix: str, batches: int | None, step: int) -> None:
         if self._shares_run:
             with contextlib.suppress(Error):
-                control.start_set_reported(self._connection, prefix, batches)
+                told = control.start_set_reported(self._connection, prefix, batches, step)
+                if batches is None:
+                    told.result()
 
     def _known_loops(self) -> KnownLoops:
         return control.known_loops(self._connection)

@@ -42,11 +42,14 @@ impl Steps {
         Reply::Loops { unended, forgotten, interrupted, orphaned, orphaned_keys, reported }
     }
 
-    /// Records how far a loop's callback has come, for the program that may resume it.
-    pub fn note_reported(&self, cx: &mut Context, prefix: String, batches: Option<u64>) {
-        if cx.metadata(self.id).loops.unended.iter().any(|it| it.prefix == prefix && it.reported != batches) {
+    /// Records how far a loop's callback has come, for the program that may resume it. Says whether that is news.
+    pub fn note_reported(&self, cx: &mut Context, prefix: String, batches: Option<u64>) -> bool {
+        let is_news =
+            cx.metadata(self.id).loops.unended.iter().any(|it| it.prefix == prefix && it.reported != batches);
+        if is_news {
             self.edit_loop(cx, prefix, LoopEdit::Reported(batches));
         }
+        is_news
     }
 
     /// Gives up on the loops that no program can resume. This comes with a save, whose manifest says so.

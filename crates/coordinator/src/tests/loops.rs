@@ -200,14 +200,20 @@ fn a_backup_hides_a_write_from_a_log_that_is_lost_or_as_old() {
 
 #[test]
 fn how_far_a_callback_has_come_outlasts_the_loops_program_and_the_log() {
-    let (mut world, mut client, _) = looping();
-    world.call(&mut client, Request::Reported("run/fit0/".into(), Some(1))).unwrap();
-    world.call(&mut client, Request::Save).unwrap();
-    lose_log_and_agents(&mut world);
-    let mut heir = world.client("run");
-    tell(&mut world, &mut heir, "run/fit0/", LoopState::Running);
-    let Ok(Reply::Loops { reported, .. }) = world.call(&mut heir, Request::Loops) else { panic!() };
-    assert_eq!(reported, [("run/fit0/".into(), 1)].into());
+    for is_behind_the_save in [false, true] {
+        let (mut world, mut client, _) = looping();
+        let mut requests = [Request::Reported("run/fit0/".into(), Some(1), StepNumber(2)), Request::Save];
+        requests.rotate_left(is_behind_the_save.into());
+        for request in requests {
+            world.call(&mut client, request).unwrap();
+            world.pass(seconds(2));
+        }
+        lose_log_and_agents(&mut world);
+        let mut heir = world.client("run");
+        tell(&mut world, &mut heir, "run/fit0/", LoopState::Running);
+        let Ok(Reply::Loops { reported, .. }) = world.call(&mut heir, Request::Loops) else { panic!() };
+        assert_eq!(reported, [("run/fit0/".into(), 1)].into());
+    }
 }
 
 #[test]

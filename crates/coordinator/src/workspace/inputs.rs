@@ -110,10 +110,17 @@ impl Workspace {
                     cx.out.reply_after_log(caller, Ok(Reply::Done));
                 }
             }
-            Request::Reported(prefix, batches) => {
+            Request::Reported(prefix, batches, step) => {
                 access?;
-                self.steps.note_reported(cx, prefix, batches);
-                cx.out.reply(caller, Ok(Reply::Done));
+                // Otherwise a loop that resumed from the store would miss results that its callback has had.
+                if self.steps.note_reported(cx, prefix, batches) && step <= cx.metadata(self.id).saved_step()
+                {
+                    self.durability.note_change();
+                }
+                match batches {
+                    Some(_) => cx.out.reply(caller, Ok(Reply::Done)),
+                    None => self.durability.reply_when_published(cx, caller, Reply::Done),
+                }
             }
             Request::Loops => {
                 access?;

@@ -153,9 +153,9 @@ pub enum Request {
     Collected(Vec<ParcelId>),
     /// For the depot of an agent that the client cannot reach. Answered by [`Reply::Done`](super::Reply::Done), and later by [`Reply::Forwarded`](super::Reply::Forwarded).
     Forward(DepotRequest),
-    /// Says how many of a loop's batches have been reported to its callback, or with none that no earlier one is to be. Answered by
-    /// [`Reply::Done`](super::Reply::Done).
-    Reported(String, Option<u64>),
+    /// Says how many of a loop's batches have been reported to its callback, or with none that no earlier one is to be. The step is that
+    /// of the last of them, or 0. Answered by [`Reply::Done`](super::Reply::Done), which with none waits for the store.
+    Reported(String, Option<u64>, StepNumber),
 }
 
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
