@@ -12,7 +12,7 @@ A wait for the store begins afresh at each headway of the work that it waits for
 | The call | Its headway | Why it ends |
 |---|---|---|
 | A save that waits for its manifest | Each answer for a manifest or an inspection of its workspace | It waits for two of each. After 40 answers, or one failure, the clock runs from its start again |
-| A save behind another | The confirmation of that one | Queued saves share a checkpoint after 2 s |
+| A save behind a plain one, if it is plain too or of the same session | The confirmation of that one | Queued saves share a checkpoint after 2 s |
 | A scrub | Each file that is read back | A pass reads each file once |
 
 ## Options
@@ -22,6 +22,9 @@ A wait for the store begins afresh at each headway of the work that it waits for
 | Count every answer of the store, for every call | Not built. Audits and sweeps are answered while a part is silent, and a small save that needs 25 s by itself must still fail |
 | Share checkpoints sooner, or repeat more requests | [Done before](bugs/small_saves_crawl_on_a_slow_store.md). Two saves of 20 s each still take more than 25 s |
 | Begin a queued save's wait afresh at each confirmation | Chosen. It had been [tried and undone](bugs/small_saves_crawl_on_a_slow_store.md), when it also took back the time for which a shard was frozen. Now it takes back only what the store was charged with, which has an account of its own |
+
+At first any confirmation counted for every save. In `names` 1760025235 a full save of a tiny workspace then succeeded after 30.7 s, among outages, while other sessions' saves went between its stages.
+The simulator's judge of time allows a fresh start only as in the table. The rule was narrowed to that, and the judge was left alone. So a small workspace's named or full save still has 25 s in all behind other sessions' saves.
 
 A confirmation shows that the store was there, so a save still ends within 30 s of the store's falling silent.
 

@@ -35,9 +35,3 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 - During an upgrade, a new kind of message drops the connection to an older peer. Nothing enforces the order that avoids it ([more](upgrades-without-a-stop.md)).
 - The twelfth check recorded none of these promises: an arriving step fails only for its own rows, a full link makes no machine slow, loads fail only for their own parts, and `after_stop`.
 - Bulk data was judged only on a table of 12 MB, with faults of at most 7 s. A feed that the leader forwards has no test on a thin link.
-
-## The store's commands and exports
-
-This was seen once, after the fixes to the store.
-
-- With `STEPWISE_EVERY_REQUEST=1`, on an overloaded machine, 2 of the 17 cases of `tests/cluster/test_late_requests.py` failed and 14 passed. The run was stopped before it said which, so the cause is unknown.

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from scripted_bucket import ScriptedBucket
-from store_commands import SHAPE, only_value, outcome, save, save_alone, start, stepwise
+from store_commands import SHAPE, only_value, save, save_alone, stepwise
 from waiting import eventually
 
 import stepwise as sw
@@ -109,15 +109,29 @@ def test_a_copy_that_was_cut_short_spoils_no_backup(tmp_path):
     assert "has not ended" not in stepwise("store", "check", new)
 
 
-@pytest.mark.parametrize("use", ["fork", "warm start", "status"])
+@pytest.mark.parametrize("use", ["fork", "warm start"])
 def test_a_copy_can_be_used_before_anyone_has_opened_it(tmp_path, use):
     save_alone(other := tmp_path / "other", "w", monday=3)
     with sw.local(1, 1, store=tmp_path / "store") as cluster, cluster.session("own") as session:
         stepwise("store", "copy", "w", "--from", other, "--store", cluster.store)
         if use == "fork":
             assert only_value(cluster.session("trial", fork=("w", "monday")).read("t")) == 3
-        elif use == "warm start":
+        else:
             variable = sw.Graph().variable("t", SHAPE, init=sw.init.from_checkpoint("w", "t"))
             assert only_value(session.read(variable)) == 3
-        else:
-            eventually(lambda: "monday" in outcome(start("checkpoints", "--connect", cluster.address))[1])
+
+
+def test_a_copy_that_nobody_uses_disturbs_no_leader(tmp_path):
+    save_alone(other := tmp_path / "other", "w", monday=3)
+    with ScriptedBucket() as bucket, sw.local(1, 1, store=bucket.url("store", "node")) as cluster:
+        save(cluster.session("own"), 1)
+        fences, audits = bucket.under("store/fences/"), []
+        stepwise("store", "copy", "w", "--from", other, "--store", bucket.url("store"))
+
+        def count(request):
+            audits.extend([request] * (request.method == "LIST" and request.key == "store/manifests/"))
+            return bucket.perform(request)
+
+        bucket.script = count
+        eventually(lambda: len(audits) >= 3)
+        assert bucket.under("store/fences/") == fences

@@ -46,6 +46,10 @@ class Scenario:
     def go_on(self):
         """What is done once the command has succeeded."""
 
+    def check_late_start(self, has_succeeded):
+        """The command was paused before its first answer, and so is just like one that was begun last."""
+        self.check(has_succeeded)
+
     def export(self, place, checkpoint, *flags, client="anyone"):
         how = ["--store", self.url("store", client), "--checkpoint", checkpoint, "--file-bytes", "1KiB"]
         return ["export", "w", place, *how, *flags]
@@ -142,9 +146,20 @@ class PutBack(Scenario):
         life = self.bucket.objects["store/identity"].split()[1].decode()
         assert [key for key in self.bucket.under("store/") if life not in key] == ["store/identity"]
 
+    def check_late_start(self, has_succeeded):
+        """It replaces the later save, as any put-back does. Until a cleaning, that can be had again."""
+        lives = {key.partition("_")[2] for key in self.bucket.under("store/replaced")}
+        present = self.bucket.objects["store/identity"].split()[:2]
+        assert has_succeeded and self.saved("w", "b") == 2
+        (earlier,) = lives - {present[1].decode()}
+        self.bucket.objects["store/identity"] = b" ".join([present[0], earlier.encode()])
+        stepwise("store", "put-back", self.url("store"), "--store", self.url("store"))
+        self.check(has_succeeded)
+
 
 class PutBackOntoItself(PutBack):
     source = "store"
+    check_late_start = Scenario.check_late_start
 
 
 class PutBackIntoNothing(PutBack):
@@ -153,6 +168,8 @@ class PutBackIntoNothing(PutBack):
 
 
 class Clean(PutBack):
+    check_late_start = Scenario.check_late_start
+
     def prepare(self):
         stepwise(*super().command("anyone"))
 
@@ -236,7 +253,7 @@ def pause(scenario, struck):
             is_woken.wait()
         return bucket.perform(request)
 
-    strike(bucket, hold)
+    places = strike(bucket, hold)
     with start(*scenario.command("first")) as first:
         try:
             eventually(lambda: is_held.is_set() or signals.states(first.pid) <= {"Z"}, interval=0.002)
@@ -246,7 +263,8 @@ def pause(scenario, struck):
         finally:
             is_woken.set()
             signals.send(first.pid, signal.SIGCONT)
-        scenario.check(outcome(first)[0])
+        check = scenario.check_late_start if places[0] == struck else scenario.check
+        check(outcome(first)[0])
     return is_held.is_set()
 
 

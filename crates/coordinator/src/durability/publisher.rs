@@ -19,6 +19,7 @@ use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
 use crate::io::StoreCallId;
 use crate::late_calls::SMALL_INDEX_PARTS;
+use crate::outbox::Caller;
 use crate::store_jobs::{StoreCall, StoreJob, StoreOutput};
 use crate::wait::{BULK_BYTES, UNREPORTED};
 
@@ -96,8 +97,8 @@ impl Publisher {
         self.answered_at
     }
 
-    pub fn confirmed_at(&self) -> Option<Duration> {
-        self.inspector.confirmed_at()
+    pub fn take_confirmed(&mut self) -> Vec<(Caller, Duration)> {
+        self.inspector.take_confirmed()
     }
 
     pub fn long_history_at(&self) -> Option<Duration> {

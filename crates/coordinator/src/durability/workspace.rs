@@ -161,14 +161,9 @@ impl WorkspaceDurability {
         cx.gate.callers(&Awaited::Workspace(self.id)).chain(cx.gate.callers(&Awaited::Inspection(self.id)))
     }
 
-    /// When a save was last confirmed, which shows that the store can take one.
-    pub fn confirmed_at(&self) -> Option<Duration> {
-        self.publisher.confirmed_at()
-    }
-
-    /// Those who wait for a save to be confirmed.
-    pub fn save_callers<'a>(&self, cx: &'a Context) -> impl Iterator<Item = Caller> + use<'a> {
-        cx.gate.saves(self.id).map(|(caller, _)| caller)
+    /// The saves that have been confirmed since the last call, and when.
+    pub fn take_confirmed(&mut self) -> Vec<(Caller, Duration)> {
+        self.publisher.take_confirmed()
     }
 
     /// Begins a named run if it is new, and says whether the store knows of it. Until then, a lost log or an old disk

@@ -137,6 +137,10 @@ impl Snapshots {
         self.saves.callers()
     }
 
+    pub fn plain_save_callers(&self) -> impl Iterator<Item = Caller> {
+        self.saves.plain_callers()
+    }
+
     /// When a scrub last got further.
     pub fn scrubbed_at(&self) -> Option<Duration> {
         self.scrubber.read_at

@@ -182,6 +182,15 @@ impl Saves {
         self.queue.iter().filter_map(|save| Some(save.caller?.1))
     }
 
+    /// Those whose saves are neither full nor named.
+    pub fn plain_callers(&self) -> impl Iterator<Item = Caller> {
+        let is_plain = |save: &&Save| {
+            matches!(save.purpose, Purpose::Checkpoint)
+                && save.placed.as_ref().is_none_or(|it| it.name().is_none())
+        };
+        self.queue.iter().filter(is_plain).filter_map(|save| Some(save.caller?.1))
+    }
+
     pub fn pins(&self) -> impl Iterator<Item = Ticket> {
         self.queue.iter().flat_map(|save| save.cut.pins.iter().copied())
     }

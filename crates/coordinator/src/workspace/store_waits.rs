@@ -37,6 +37,8 @@ pub(super) struct StoreWaits {
     /// When each connection last had a wait that was not brief. That is remembered for a while, so that a pause between two
     /// is not taken for steady work.
     delayed_at: BTreeMap<ConnectionId, Duration>,
+    /// When each of the waits that is a save's was first seen, and whether that save is neither full nor named.
+    saves: BTreeMap<StoreWait, (Duration, bool)>,
     /// When a save or a scrub of each connection's last made headway, for as long as it counts as delayed.
     advanced_at: BTreeMap<ConnectionId, Duration>,
     /// When some rows last went to the store or came from it, and when a request last failed.
@@ -161,20 +163,33 @@ impl Workspace {
         self.charge_store_waits(cx);
     }
 
-    /// Rule: headway of the work that a call waits for always counts, however small the workspace is. A save's is the confirmation of
-    /// one ahead of it, and a scrub's is each of its files.
+    /// Rule: headway of the work that a call waits for always counts, however small the workspace is. A scrub's is each of its files.
+    /// A save's is the confirmation of a plain one that was ahead of it, in its own session or among those that share checkpoints.
     fn renew_waits(&mut self, cx: &Context) {
-        let StoreWaits { waits, delayed_at, advanced_at, .. } = &mut self.store_waits;
+        let StoreWaits { waits, saves, delayed_at, advanced_at, .. } = &mut self.store_waits;
         advanced_at.retain(|connection, _| delayed_at.contains_key(connection));
-        let saves = self.snapshots.save_callers().chain(self.durability.save_callers(cx));
-        let saves = saves.filter_map(|caller| Some((caller, self.durability.confirmed_at()?)));
-        let scrubs =
-            self.snapshots.scrub_callers().filter_map(|it| Some((it, self.snapshots.scrubbed_at()?)));
-        for (caller, at) in saves.chain(scrubs) {
-            if let Some(since) = waits.get_mut(&wait_of(caller)).filter(|since| **since < at) {
+        let scrubs = self
+            .snapshots
+            .scrub_callers()
+            .filter_map(|it| Some((wait_of(it), self.snapshots.scrubbed_at()?)));
+        let mut headway = BTreeMap::from_iter(scrubs);
+        for (ahead, at) in self.durability.take_confirmed() {
+            let Some((asked_at, true)) = saves.remove(&wait_of(ahead)) else { continue };
+            let behind = saves.iter().filter(|&(wait, &(other, is_plain))| {
+                other >= asked_at && (is_plain || wait.0 == ahead.connection)
+            });
+            headway.extend(behind.map(|(&wait, _)| (wait, at)));
+        }
+        saves.retain(|wait, _| waits.contains_key(wait));
+        let plain = self.snapshots.plain_save_callers().map(|caller| (caller, true));
+        for (caller, is_plain) in plain.chain(self.snapshots.save_callers().map(|caller| (caller, false))) {
+            saves.entry(wait_of(caller)).or_insert((cx.now, is_plain));
+        }
+        for (wait @ (connection, call), at) in headway {
+            if let (Some(since), Some(call)) = (waits.get_mut(&wait).filter(|since| **since < at), call) {
                 *since = at;
-                advanced_at.insert(caller.connection, at);
-                self.accounts.store_stalls_of(caller.connection).forgive(caller.call);
+                advanced_at.insert(connection, at);
+                self.accounts.store_stalls_of(connection).forgive(call);
             }
         }
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_ledger::Ledger;
-use stepwise_ledger::manifest::{MANIFESTS, ManifestName};
+use stepwise_ledger::manifest::{MANIFESTS, ManifestName, stem_of_name};
 
 use super::gaps::{Expected, Gaps, find_gaps};
 use crate::context::Context;
@@ -34,7 +34,7 @@ pub struct Audit {
     failure: Option<String>,
     /// What the next listing takes as [`Expected::littered_stems`].
     littered_stems: BTreeSet<String>,
-    /// The workspaces that are wanted as sources, and that the log lacks.
+    /// The stems of the workspaces that are wanted as sources, and that the log lacks.
     sought: BTreeMap<String, Search>,
 }
 
@@ -64,6 +64,10 @@ impl Audit {
         self.littered_stems.insert(stem.into());
     }
 
+    fn forget_searches(&mut self, now: Duration) {
+        self.sought.retain(|_, search| !matches!(search, Search::Ended(at) if now - *at >= STORE_RETRY));
+    }
+
     pub fn awaits(&self, call: StoreCallId) -> bool {
         self.listings.iter().any(|listing| listing.call == call)
     }
@@ -81,8 +85,8 @@ impl Context {
             return Ok(());
         }
         let (audit, now) = (&mut self.audit, self.now);
-        audit.sought.retain(|_, search| !matches!(search, Search::Ended(at) if now - *at >= STORE_RETRY));
-        let search = audit.sought.entry(workspace.into()).or_insert(Search::Awaits(audit.begun + 1));
+        audit.forget_searches(now);
+        let search = audit.sought.entry(stem_of_name(workspace)).or_insert(Search::Awaits(audit.begun + 1));
         let has_ended = matches!(search, Search::Ended(_)) && !self.is_resigning;
         has_ended.then_some(()).ok_or_else(|| {
             format!("the checkpoint store has yet to say whether it has the workspace '{workspace}'")
@@ -128,12 +132,15 @@ pub(in crate::durability) fn on_answer(
     cx.audit.due_at = cx.now + STORE_RETRY;
     cx.audit.failure = answer.as_ref().err().cloned();
     let Ok(StoreOutput::Listed(paths)) = answer else { return None };
+    cx.audit.forget_searches(cx.now);
     for search in
         cx.audit.sought.values_mut().filter(|it| matches!(**it, Search::Awaits(first) if first <= number))
     {
         *search = Search::Ended(cx.now);
     }
-    let gaps = find_gaps(&cx.ledger, &expected, paths);
+    let mut gaps = find_gaps(&cx.ledger, &expected, paths);
+    // To take one in restarts every workspace's steps, so that waits until somebody needs it.
+    gaps.copies.retain(|name| cx.audit.sought.contains_key(&name.stem));
     let mut past_drops = cx.ledger.past_drops.iter();
     let is_dropping = past_drops.any(|(folder, _)| cx.ledger.dropped.get(folder) == Some(&None));
     if gaps.regression.is_none() && !gaps.lacks_allowances && gaps.revived.is_empty() && !is_dropping {

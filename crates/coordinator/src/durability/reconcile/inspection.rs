@@ -30,6 +30,7 @@ use crate::durability::{STORE_RETRY, StoreResult};
 use crate::io::StoreCallId;
 use crate::late_calls::{SMALL_LISTING_NAMES, is_small_folder};
 use crate::needs::{Comparison, Needs};
+use crate::outbox::Caller;
 use crate::store_jobs::{StoreCall, StoreOutput};
 
 /// A backup's manifest is passed over once this many reads of it have failed, so that it cannot hold up the repair.
@@ -49,7 +50,7 @@ pub(in crate::durability) struct Inspector {
     retry_at: Duration,
     /// How many reads of a backup's manifest have failed in a row.
     failed_reads: u32,
-    confirmed_at: Option<Duration>,
+    confirmed: Vec<(Caller, Duration)>,
 }
 
 /// A manifest that is to be inspected once it counts.
@@ -104,12 +105,12 @@ enum Stage {
 impl Inspector {
     pub fn new(id: WorkspaceId) -> Self {
         let (proven, inspection, waiting, head_start, retry_at, failed_reads) = Default::default();
-        Self { id, proven, inspection, waiting, head_start, retry_at, failed_reads, confirmed_at: None }
+        Self { id, proven, inspection, waiting, head_start, retry_at, failed_reads, confirmed: Vec::new() }
     }
 
-    /// When a save was last confirmed.
-    pub fn confirmed_at(&self) -> Option<Duration> {
-        self.confirmed_at
+    /// The saves that have been confirmed since the last call, and when.
+    pub fn take_confirmed(&mut self) -> Vec<(Caller, Duration)> {
+        std::mem::take(&mut self.confirmed)
     }
 
     pub fn awaits(&self, call: StoreCallId) -> bool {
@@ -354,7 +355,7 @@ impl Inspector {
             let damaged = metadata.checkpoints.iter().find(is_own).and_then(|state| saving.damage_in(state));
             let flaw = flaw.or(damaged.map(|part| part.reason.as_str()));
             let outcome = flaw.map_or(Ok(reply), |flaw| Err(Error::SaveUnfinished(flaw.into())));
-            self.confirmed_at = self.confirmed_at.max(outcome.is_ok().then_some(cx.now));
+            self.confirmed.extend(outcome.is_ok().then_some((caller, cx.now)));
             cx.out.reply(caller, outcome);
         }
     }

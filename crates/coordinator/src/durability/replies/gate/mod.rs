@@ -74,14 +74,9 @@ impl Gate {
 
     /// The ids of the checkpoints that a workspace's clients are about to be told of.
     pub fn unanswered_checkpoints(&self, id: WorkspaceId) -> impl Iterator<Item = &str> {
-        self.saves(id).map(|(_, checkpoint)| checkpoint)
-    }
-
-    /// The same, each with who is to be told.
-    pub(in crate::durability) fn saves(&self, id: WorkspaceId) -> impl Iterator<Item = (Caller, &str)> {
         let held = [Awaited::Workspace(id), Awaited::Inspection(id)].map(|it| self.for_store.get(&it));
         held.into_iter().flatten().flatten().filter_map(|held| match &held.reply {
-            Reply::Saved(checkpoint) => Some((held.caller, checkpoint.id.as_str())),
+            Reply::Saved(checkpoint) => Some(checkpoint.id.as_str()),
             _ => None,
         })
     }
