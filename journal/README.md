@@ -163,7 +163,12 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The record of files goes with the weights](record-goes-with-the-weights.md), [evidence of copied rows](evidence-of-copied-rows.md), and [one parser for CSV](one-parser-for-csv.md)
 - [Rescuing shards](rescuing-shards.md), and [knowing a cluster](knowing-a-cluster.md)
 - [The leader's time and memory](the-leaders-time.md)
-- [The thirteenth check of the promises](promise-check-13.md), [failures that no test shows](unshown-failures.md), and [untried leads](untried-leads.md)
+- [One account of a task's memory](one-account-of-a-tasks-memory.md), and [the gaps in access that stay](gaps-in-access-that-stay.md)
+- [Calls that wait only for their own](calls-that-wait-only-for-their-own.md), [headway at the store](headway-at-the-store.md), and [what the bound covers](what-the-bound-covers.md)
+- [Every batch reaches its callback](every-batch-reaches-its-callback.md)
+- [A bound for the streaming AUC](a-bound-for-the-streaming-auc.md), and [leads on graphs and tables](leads-on-graphs-and-tables.md)
+- [The checks, read again](the-checks-read-again.md)
+- [The thirteenth check of the promises](promise-check-13.md), [the fourteenth](promise-check-14.md), [failures that no test shows](unshown-failures.md), and [untried leads](untried-leads.md)
 
 ## Bugs
 
