@@ -430,6 +430,10 @@ class Session(Backend):
     def variables(self) -> list[VariableInfo]:
         """The variables that exist in the workspace."""
 
+    def _catalog(self) -> list[VariableInfo]:
+        """The same for a compile's checks, which must not wait for the session's running steps."""
+        return self.variables()
+
     def drop(self, variable: Variable | str) -> None:
         """Removes a variable from the workspace, after the session's earlier steps.
 

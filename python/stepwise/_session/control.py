@@ -101,6 +101,10 @@ def variables(connection: Connection) -> list[VariableInfo]:
     return [VariableInfo.from_wire(fields) for fields in connection.call("Variables")]
 
 
+def catalog(connection: Connection) -> list[VariableInfo]:
+    return [VariableInfo.from_wire(fields) for fields in connection.call("Catalog")]
+
+
 def drop_variable(connection: Connection, name: str) -> None:
     connection.call({"DropVariable": name})
 

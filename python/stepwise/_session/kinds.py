@@ -35,7 +35,7 @@ def refuse_other_kinds(session: Session, built: BuiltStep) -> None:
     names = [it for it in built.declared if _is_table(graph.variables[it], operations)]
     if not (tables := [it for it in map(graph.variables.__getitem__, names) if it._role in (None, "Weight")]):
         return
-    held = {it.name: it for it in session.variables()}
+    held = {it.name: it for it in session._catalog()}
     sources = {name: json.loads(source) for name, _, source in built.native.imports()}
 
     @functools.cache

@@ -222,6 +222,13 @@ class RemoteSession(Session):
     def variables(self) -> list[VariableInfo]:
         return control.variables(self._connection)
 
+    def _catalog(self) -> list[VariableInfo]:
+        try:
+            return control.catalog(self._connection)
+        except InvalidRequest:
+            # A leader from before protocol 13 does not know that request.
+            return self.variables()
+
     def drop_workspace(self) -> None:
         control.drop_workspace(self._connection)
         self.close()

@@ -33,7 +33,7 @@ def refuse_trained_in_step(
     constants: Mapping[str, str], session: Session, step: BuiltStep, _: object
 ) -> None:
     """The same for a step's workspace, and for the checkpoints that its variables start from."""
-    refuse_trained(constants, session.variables(), "the workspace")
+    refuse_trained(constants, session._catalog(), "the workspace")
     sources = (json.loads(source).get("Checkpoint") for _, _, source in step.native.imports())
     for address in {(it["workspace"], it["checkpoint"], it["owner"]) for it in sources if it}:
         # A source may go once its variables have been made.

@@ -127,6 +127,13 @@ impl Workspace {
                 let loops = self.steps.known_loops(cx, session);
                 cx.out.reply(caller, Ok(loops));
             }
+            Request::Catalog
+                if self.steps.has_slots_of(session)
+                    || self.steps.queued_callers().any(|it| it.connection == caller.connection) =>
+            {
+                self.perform(cx, Barrier { session, caller, request: Request::Variables });
+            }
+            Request::Catalog => self.steps.queue_barrier(cx, session, caller, Request::Variables)?,
             Request::LastLoop => {
                 access?;
                 let last = self.steps.last_loop(cx, session);

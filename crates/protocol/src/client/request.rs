@@ -156,6 +156,8 @@ pub enum Request {
     /// Says how many of a loop's batches have been reported to its callback, or with none that no earlier one is to be. The step is that
     /// of the last of them, or 0. Answered by [`Reply::Done`](super::Reply::Done), which with none waits for the store.
     Reported(String, Option<u64>, StepNumber),
+    /// As `Variables`, but it does not wait for the session's running steps, which make and remove none. Since protocol 13.
+    Catalog,
 }
 
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
@@ -218,6 +220,7 @@ impl Request {
             | Self::Contents(_)
             | Self::Beginning
             | Self::Variables
+            | Self::Catalog
             | Self::Trace(_)
             | Self::Explain(_)
             | Self::Placement(_)
