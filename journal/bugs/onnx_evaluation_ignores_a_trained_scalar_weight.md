@@ -10,4 +10,4 @@
 
 **Cost.** A compile of a model with scalar initializers lists the workspace's variables.
 
-**Test.** `tests/onnx_models/test_corners.py`.
+**Test.** `tests/onnx_models/test_onnx_corners.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Masked attention makes two more passes over its scores, and an extreme over a varying axis copies its operand.
 
-**Test.** `test_zeroes_large_numbers_and_blind_queries_are_as_in_pytorch` in `tests/with_torch/test_onnx_exports.py`, and `tests/onnx_models/test_corners.py`.
+**Test.** `test_zeroes_large_numbers_and_blind_queries_are_as_in_pytorch` in `tests/with_torch/test_onnx_exports.py`, and `tests/onnx_models/test_onnx_corners.py`.

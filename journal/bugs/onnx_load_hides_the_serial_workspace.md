@@ -8,4 +8,4 @@
 
 **Fix.** Each has a name of its own.
 
-**Test.** The warm start in `test_a_scalar_that_another_load_has_trained_is_not_taken_from_the_file`, in `tests/onnx_models/test_corners.py`.
+**Test.** The warm start in `test_a_scalar_that_another_load_has_trained_is_not_taken_from_the_file`, in `tests/onnx_models/test_onnx_corners.py`.

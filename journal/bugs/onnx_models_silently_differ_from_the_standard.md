@@ -10,4 +10,4 @@
 
 **Cost.** Steps with those nodes are other work than before.
 
-**Test.** `tests/onnx_models/test_corners.py`.
+**Test.** `tests/onnx_models/test_onnx_corners.py`.

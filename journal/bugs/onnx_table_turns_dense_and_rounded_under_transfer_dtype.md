@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/onnx_models/test_corners.py`.
+**Test.** `tests/onnx_models/test_onnx_corners.py`.

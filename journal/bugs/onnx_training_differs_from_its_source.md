@@ -10,4 +10,4 @@
 
 **Cost.** A subgraph's weights are new variables. A second model drops other elements than it did.
 
-**Test.** `tests/onnx_models/test_corners.py`, and for the norm `test_zeroes_large_numbers_and_blind_queries_are_as_in_pytorch` in `tests/with_torch/test_onnx_exports.py`.
+**Test.** `tests/onnx_models/test_onnx_corners.py`, and for the norm `test_zeroes_large_numbers_and_blind_queries_are_as_in_pytorch` in `tests/with_torch/test_onnx_exports.py`.
