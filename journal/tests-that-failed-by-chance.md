@@ -62,3 +62,5 @@ All the tests together take 3,400 s, so ten processes cannot do better than 340 
 [TCP had backed off past the timeout](bugs/link_that_was_full_is_taken_for_cut_once_it_is_free.md).
 
 `a_thread_that_is_late_was_halted_unless_it_was_runnable` took a spinning thread never to be halted, and its two clocks to be read at one moment. A busy host need keep neither. Which of them failed is not known. It now gives the verdict its figures, and a second test holds the system's counts to bounds that load cannot break.
+
+`no_step_is_lost_with_a_whole_zone` once reached `CopyReinstated` in none of its 150 seeds. That probe is rare: 2 hits in those seeds at `bd9afcac`, and 19 in 600. So any change of timing could miss it. The test now runs 450 seeds, which include the first 150.

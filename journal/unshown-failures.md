@@ -6,7 +6,12 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 
 - Later steps of other plans take up to half of a slow task's turns, so the earliest may end after 30 s beside short freezes. [That breaks no promise](what-the-bound-covers.md), but the judge of time fails it (`relapses` 310013210 and 620163049; [more](judging-the-time-bound.md)).
 - Steps ended after 33 to 111 s in seeds that were never traced. Some resembled a bug that has since been fixed (`relapses` 410054149, 410395049, 410436399 and 410488174 at `362d33d1`; [more](last-sweep-of-seeds.md)).
+  At `bd9afcac` all of those pass but 410488174. Its step failed 15 s after a cut and 25.1 s after the last commit ahead of it. That keeps the promise, but the judge of time allows 25.
 - On an overloaded machine, 24 calls ended after 30.0 to 35.5 s. Without the client's own pauses, one still took 30.2 s (turnover, seed 83; [the eighth check](promise-check-8.md)).
+
+## A checkpoint's number
+
+- A save had the number of a read-only step that was overtaken and then failed, so no step has that number. The simulator's `saved` check refuses that. No step wrote in between (`relapses` 410054175 at `bd9afcac`).
 
 ## Errors that a recorded bug may explain
 

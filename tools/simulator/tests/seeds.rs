@@ -205,9 +205,10 @@ fn the_last_checkpoint_restores_whatever_the_store_has_lost() {
 
 #[test]
 fn no_step_is_lost_with_a_whole_zone() {
-    let summary = kept_promises(Zones.cases(0..150));
+    // Only about one seed in thirty reinstates a copy, so fewer may all miss that.
+    let summary = kept_promises(Zones.cases(0..450));
     // The judge allows no loss here but those of the clients' own restores.
-    assert!(summary.faults > 200, "{summary:?}");
+    assert!(summary.faults > 600, "{summary:?}");
     for probe in [
         Probe::CopyMovedToAnotherZone,
         Probe::CopyCaughtUpOnChangedRows,
