@@ -64,3 +64,5 @@ All the tests together take 3,400 s, so ten processes cannot do better than 340 
 `a_thread_that_is_late_was_halted_unless_it_was_runnable` took a spinning thread never to be halted, and its two clocks to be read at one moment. A busy host need keep neither. Which of them failed is not known. It now gives the verdict its figures, and a second test holds the system's counts to bounds that load cannot break.
 
 `no_step_is_lost_with_a_whole_zone` once reached `CopyReinstated` in none of its 150 seeds. That probe is rare: 2 hits in those seeds at `bd9afcac`, and 19 in 600. So any change of timing could miss it. The test now runs 450 seeds, which include the first 150.
+
+`test_a_task_killed_during_a_message_longer_than_its_ring_wedges_nobody` found its step done before it had killed the frozen task. Under load its 200 other steps had taken over 3 s, after which the leader has such a task killed itself. A pause of 9 s repeats that. The step may now be done only if the task has been replaced.

@@ -243,7 +243,9 @@ def test_a_task_killed_during_a_message_longer_than_its_ring_wedges_nobody():
             waiting = first.compile(total).submit({"x": np.zeros(60, "int64")})
             for x in range(200):
                 assert beside.run({"x": x}).value == [2 * x]
-            assert not waiting.done()
-            signals.send(victim, signal.SIGKILL)
+            # If those took seconds, the leader has had the frozen task killed already.
+            assert not waiting.done() or pids(cluster)["compute-0"] != victim
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(victim, signal.SIGKILL)
             assert np.array_equal(waiting.result().value, terms.sum(0))
             assert beside.run({"x": 1}).value == [2]
