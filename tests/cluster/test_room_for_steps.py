@@ -122,6 +122,22 @@ def test_pending_gradients_stop_at_a_quota_and_can_then_be_applied(shared, is_ke
     train(step, 32_000, times=4)
 
 
+def test_one_large_batch_counts_against_a_quota_only_where_it_is(shared):
+    """It would pass the quota if it were counted in each stage that it has been through."""
+    shared.allow(user="bob", memory=36_000_000)
+    step = lookups(shared.session("bob", user="bob"), 32_000, delay=8)
+    for batch in [*[10_000] * 8, 20_000, *[10_000] * 12]:
+        train(step, batch)
+    assert step.session.apply_pending(step) == 8
+
+
+def test_a_lowered_quota_stops_no_job_whose_pending_gradients_are_small(shared):
+    step = lookups(shared.session("bob", user="bob"), 32_000, delay=2)
+    shared.allow(user="bob", memory=1_000_000)
+    train(step, 1, times=5)
+    assert step.session.apply_pending(step) == 2
+
+
 def test_a_copy_of_pending_gradients_counts_against_a_quota_under_any_leader():
     with sw.local(1, 1, 2, tls=True) as cluster:
         cluster.allow(user="bob", memory=120_000_000)

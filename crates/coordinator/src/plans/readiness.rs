@@ -47,8 +47,7 @@ impl Plans {
 
     /// Checks that a step may run within its owner's quota.
     pub fn check_quota(&self, cx: &mut Context, step: Fingerprint) -> Result<(), Wait> {
-        let checked = cx.check_pending_gradients(self.id, &self.entries[&step].compiled.step);
-        checked.map_err(|error| Wait::Hopeless(Error::Placement(error)))
+        cx.check_pending_gradients(self.id, &self.entries[&step].compiled.step)
     }
 
     fn install(

@@ -219,6 +219,7 @@ impl Task {
                 if self.executor.commit(workspace, epoch, &watermark) {
                     self.unfolded.push((workspace, watermark));
                     self.catch_up();
+                    self.outputs.extend(self.occupancies.review_exactly(workspace, &self.shards));
                 }
             }
             ToTask::Transfer(transfer) => _ = self.executor.deliver(transfer),

@@ -9,7 +9,7 @@ use super::TaskOutput;
 use crate::FromTask;
 use crate::executor::Shards;
 
-/// Each report takes a record in the log. So there is one only once a shard has grown by one part in this many...
+/// Each report takes a record in the log. So while steps flow there is one only once a shard has grown by one part in this many...
 const GROWTH: u64 = 16;
 /// ...or has shrunk to one part in this many, or to the least that it counts for.
 const SHRINKAGE: u64 = 4;
@@ -22,6 +22,12 @@ impl Occupancies {
     /// Has the next review tell of every shard, since a new leader or a rollback may lack the last report.
     pub fn forget(&mut self, workspace: WorkspaceId) {
         self.0.remove(&workspace);
+    }
+
+    /// As [`Self::review`], but of every shard. The leader waits for this before it refuses a step.
+    pub fn review_exactly(&mut self, workspace: WorkspaceId, shards: &Shards) -> Option<TaskOutput> {
+        self.0.remove(&workspace)?;
+        self.review(workspace, shards)
     }
 
     pub fn has(&self, workspace: WorkspaceId) -> bool {

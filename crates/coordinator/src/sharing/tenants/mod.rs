@@ -7,7 +7,8 @@ mod limits;
 mod pending_gradients;
 mod step_room;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use stepwise_program::TaskId;
 use stepwise_protocol::client::Priority;
@@ -58,8 +59,9 @@ pub(crate) struct Tenants {
     /// By user and workspace, as of the last tick.
     usage: BTreeMap<(u32, WorkspaceId), Usage>,
     pub step_rooms: StepRooms,
-    /// The workspaces whose pending gradients have been measured since they were last seen to be within their quotas.
-    pub have_grown: BTreeSet<WorkspaceId>,
+    /// The workspaces whose pending gradients have been measured since they were last seen to be within their quotas, and
+    /// since when each has been seen not to be.
+    pub have_grown: BTreeMap<WorkspaceId, Option<Duration>>,
     /// Those of each installed plan.
     programs: BTreeMap<PlanId, Programs>,
     /// The users who were using the store at the last tick.

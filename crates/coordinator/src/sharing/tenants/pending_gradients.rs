@@ -4,13 +4,20 @@
 //! that asks for a shard's size finds them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use stepwise_graph::{GraphError, Node, Op, Pure, Step};
+use stepwise_graph::{Node, Occupancy, Op, Pure, Step};
+use stepwise_ledger::catalog::Declaration;
 use stepwise_ledger::change::Edit;
 use stepwise_program::TaskId;
+use stepwise_protocol::client::Error;
 use stepwise_protocol::{ShardId, WorkspaceId};
 
 use crate::context::Context;
+use crate::wait::Wait;
+
+/// While steps flow, tasks tell of shards that shrink only now and then. This long after steps have stopped, they have told of all.
+const MEASURED_WITHIN: Duration = Duration::from_secs(4);
 
 impl Context {
     /// Takes in what a task has found its sparse shards to store.
@@ -31,17 +38,19 @@ impl Context {
         changed
             .into_iter()
             .for_each(|(variable, measured)| self.edit(id, Edit::Occupancy(variable, measured)));
-        self.tenants.have_grown.insert(id);
+        self.tenants.have_grown.entry(id).or_default();
     }
 
     /// Checks that a step would add no pending gradient in a workspace that those have taken past a quota.
     ///
     /// Rule: a step that only applies them may always run, since that is how their memory is freed.
-    pub fn check_pending_gradients(&mut self, id: WorkspaceId, step: &Step) -> Result<(), GraphError> {
-        if !self.tenants.have_grown.contains(&id) {
+    pub fn check_pending_gradients(&mut self, id: WorkspaceId, step: &Step) -> Result<(), Wait> {
+        if !self.tenants.have_grown.contains_key(&id) {
             return Ok(());
         }
-        let Some((whose, quota, used)) = self.quotas(id).find(|(_, quota, used)| used > quota) else {
+        let passed = self.quotas(id).find(|(_, quota, used)| used > quota);
+        let has_any = || self.metadata(id).catalog.values().any(|it| is_beyond_its_least(&it.declaration));
+        let Some((whose, quota, used)) = passed.filter(|_| has_any()) else {
             self.tenants.have_grown.remove(&id);
             return Ok(());
         };
@@ -54,14 +63,28 @@ impl Context {
                     .is_some_and(|(_, it)| it.declaration.variable.is_sparse())
                 && !node.inputs.last().is_some_and(|value| adds_nothing(step.graph.node(value.node)))
             {
-                return Err(declared.blame(format!(
+                let since = *self.tenants.have_grown.entry(id).or_default().get_or_insert(self.now);
+                if self.now - since < MEASURED_WITHIN {
+                    return Err(Wait::Busy);
+                }
+                return Err(Wait::Hopeless(Error::Placement(declared.blame(format!(
                     "pending gradients do not fit in the memory quota of {whose}: {used} of {quota} bytes are in use. \
                      `session.apply_pending(step)` frees them, and a shorter delay or a smaller batch needs less"
-                )));
+                )))));
             }
         }
         Ok(())
     }
+}
+
+/// Whether it is sparse, and counts for more than it did when it was made.
+fn is_beyond_its_least(declaration @ Declaration { variable, .. }: &Declaration) -> bool {
+    let sharding = variable.sharding();
+    variable.is_sparse()
+        && (0..sharding.shards).any(|shard| {
+            variable.shard_bytes(shard)
+                > Occupancy::least_bytes(sharding.range(shard).len() as u64 * declaration.row_bytes())
+        })
 }
 
 /// Whether a value is blank, or is what another stage holds already.
