@@ -8,7 +8,7 @@
 The inspection then found the leader's own manifest whole, and retired the copy's unread. The first fix compared those numbers again, so its test passed or failed by how many manifests each store had had.
 
 **Fix.** No numbers are compared. The command copies only where the name has no manifest, and no workspace opens before it has one of its own. So a copy that is the newest manifest in the present life is later than all
-that the log knows of that name. The leader records that, and hands over. The next term forgets the log's workspace, deletes nothing, and takes the copy in. Its sessions get an error or a loss.
+that the log knows of that name. The leader records that, and hands over. The next term forgets the log's workspace, deletes nothing, and takes the copy in. Its sessions get an error, or a loss that names the copy as its reason.
 The first manifest after a put-back looks for such a copy too, in case it has come since the term began.
 
 To recover the whole cluster from the store was simpler. But a running cluster would then lose the saves of other workspaces, which it can repair from its shards. It is done only while a master of 0.3 is left.

@@ -47,6 +47,8 @@ struct Reading {
     due_at: Duration,
     /// The manifest to fall back on.
     backup: Option<ManifestName>,
+    /// Whether `stepwise store copy` has brought it.
+    is_copy: bool,
     /// Why the newest manifest will not do, if the store lacks its history, and the file concerned.
     flaw: Option<(String, Flaw)>,
 }
@@ -58,10 +60,11 @@ impl Histories {
         cx: &mut Context,
         Decoded { metadata, lack }: Decoded,
         backup: Option<ManifestName>,
+        is_copy: bool,
     ) {
         let (unread, due_at) = Default::default();
         cx.members.room_owed_since = Some(cx.now);
-        let reading = Reading { metadata, unread, due_at, backup, flaw: None };
+        let reading = Reading { metadata, unread, due_at, backup, is_copy, flaw: None };
         match lack {
             Some((path, flaw)) => {
                 cx.record(Change::Recovering(reading.stem()));
@@ -145,7 +148,7 @@ impl Histories {
         if !reading.unread.is_empty() {
             self.queue.insert(reading.turn());
         } else if self.calls.values().all(|(other, _)| *other != stem) {
-            return adopt_workspace(cx, reading.metadata);
+            return adopt_workspace(cx, reading.metadata, reading.is_copy);
         }
         self.readings.insert(stem, reading);
     }
@@ -210,15 +213,19 @@ fn carry_over(newer: Metadata, older: &mut Metadata) {
 }
 
 /// Takes a workspace into the ledger, rolled back to its checkpoint and with no shard at home.
-fn adopt_workspace(cx: &mut Context, mut metadata: Metadata) {
+fn adopt_workspace(cx: &mut Context, mut metadata: Metadata, is_copy: bool) {
     tracing::warn!(workspace = metadata.name, step = %metadata.saved_step(), "recovering from the store");
     if metadata.head > metadata.archived() {
         metadata.head = metadata.saved_step();
     }
+    let reason = match is_copy {
+        true => "the workspace was copied into the store, from a backup or another store",
+        false => "the masters' log was lost, and the workspace was recovered from the store",
+    };
     let rollback = RollBack {
         checkpoint: metadata.base,
         generation: blind_generation(cx, &metadata),
-        reason: Some("the masters' log was lost, and the workspace was recovered from the store".into()),
+        reason: Some(reason.into()),
         exact: false,
         is_restore: false,
     };

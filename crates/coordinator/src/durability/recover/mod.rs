@@ -144,7 +144,8 @@ impl Recovery {
                         if backup.is_some() {
                             decoded.metadata.note_read_from_backup();
                         }
-                        self.histories.begin(cx, decoded, backup.filter(|backup| *backup != name))
+                        let backup = backup.filter(|backup| *backup != name);
+                        self.histories.begin(cx, decoded, backup, self.marks.is_new_copy(&name))
                     }
                     Ok(None) => {}
                     // An older manifest could bring back less than the store holds, and so is not tried.
