@@ -7,7 +7,7 @@ The test passes on the clients, the operator's tools and the fixes since `dd8ab6
 | Files | Two empty partitions that are linked to one file are refused. | |
 | Tables | | A client that is killed just after a restore leaves an empty index |
 | Loops | | A finished loop that is run again returns its earlier final save with no check of its parts. Slices of one large PyTorch tensor may fill an evaluation's replay buffer at once |
-| Stores | On a wholly full store a drop frees nothing. A tombstone that is cut short keeps `store check` failing. A copied workspace cannot be forked until it has been opened | A mirrored `.copying` mark may undo a drop. The `apply` of two releases take different locks. A backup taken during a `store copy` may fail its check. A mirror with a stale `identity` may pass it |
+| Stores | On a wholly full store a drop frees nothing. A tombstone that is cut short keeps `store check` failing. | A mirrored `.copying` mark may undo a drop. The `apply` of two releases take different locks. |
 | Masters | A leader whose standard error blocks is replaced after 12 s. | Vacant slots from `masters add` may keep the log's version from rising. To reserve a name that another user has does nothing |
 | Drains | In the judge's `notices` scenario, copies were once still missing after 100 s. [Steps that write every row make that slow](bugs/notices_scenario_waits_for_a_layout_that_never_comes.md) | A fork forgets a raise of copies if its source has since dropped the variable |
 
