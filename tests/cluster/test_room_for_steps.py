@@ -131,6 +131,16 @@ def test_one_large_batch_counts_against_a_quota_only_where_it_is(shared):
     assert step.session.apply_pending(step) == 8
 
 
+def test_pending_gradients_that_a_restore_has_undone_count_no_more(shared):
+    shared.allow(user="bob", memory=20_000_000)
+    step = lookups(shared.session("bob", user="bob"), 32_000, delay=4)
+    start = step.session.save()
+    with pytest.raises(sw.PlacementError, match="quota"):
+        train(step, 32_000, times=6)
+    step.session.restore(start)
+    train(step, 1)
+
+
 def test_a_lowered_quota_stops_no_job_whose_pending_gradients_are_small(shared):
     step = lookups(shared.session("bob", user="bob"), 32_000, delay=2)
     shared.allow(user="bob", memory=1_000_000)

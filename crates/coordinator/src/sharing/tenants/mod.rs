@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use stepwise_program::TaskId;
 use stepwise_protocol::client::Priority;
-use stepwise_protocol::{PlanId, WorkspaceId};
+use stepwise_protocol::{Generation, PlanId, WorkspaceId};
 use twox_hash::XxHash3_128;
 
 pub(crate) use self::step_room::StepRoom;
@@ -60,8 +60,8 @@ pub(crate) struct Tenants {
     usage: BTreeMap<(u32, WorkspaceId), Usage>,
     pub step_rooms: StepRooms,
     /// The workspaces whose pending gradients have been measured since they were last seen to be within their quotas, and
-    /// since when each has been seen not to be.
-    pub have_grown: BTreeMap<WorkspaceId, Option<Duration>>,
+    /// since when each has been seen not to be in its present generation.
+    pub have_grown: BTreeMap<WorkspaceId, Option<(Generation, Duration)>>,
     /// Those of each installed plan.
     programs: BTreeMap<PlanId, Programs>,
     /// The users who were using the store at the last tick.

@@ -63,7 +63,11 @@ impl Context {
                     .is_some_and(|(_, it)| it.declaration.variable.is_sparse())
                 && !node.inputs.last().is_some_and(|value| adds_nothing(step.graph.node(value.node)))
             {
-                let since = *self.tenants.have_grown.entry(id).or_default().get_or_insert(self.now);
+                // A rollback changes what the shards hold, so they must be measured again.
+                let generation = self.metadata(id).generation();
+                let seen = self.tenants.have_grown.entry(id).or_default();
+                seen.take_if(|(then, _)| *then != generation);
+                let (_, since) = *seen.get_or_insert((generation, self.now));
                 if self.now - since < MEASURED_WITHIN {
                     return Err(Wait::Busy);
                 }
