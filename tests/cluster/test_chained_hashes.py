@@ -3,6 +3,7 @@
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
@@ -86,7 +87,16 @@ def test_a_variable_that_is_only_named_after_a_dataset_starts_warm(path):
 
 @pytest.mark.parametrize("dtype", ["int64", "float32"])
 @pytest.mark.parametrize(
-    "pick", [lambda x: x[:, 1], lambda x: x[:, -2:-1][:, 0], lambda x: x[:, 1:][:, [0]].ravel()]
+    "pick",
+    [
+        lambda x: x[:, 1],
+        lambda x: x[:, -2:-1][:, 0],
+        lambda x: x[:, 1:][:, [0]].ravel(),
+        lambda x: x.T[1],
+        lambda x: x[:9][:, 1],
+        lambda x: x[:, ::-1][:, 1::2].ravel(),
+        lambda x: x[:, [1, 0, 2, 1]][:, [0, 3]].ravel(),
+    ],
 )
 def test_a_table_is_held_to_its_own_column_of_a_matrix(path, dtype, pick):
     def ids(a, b):
@@ -98,3 +108,29 @@ def test_a_table_is_held_to_its_own_column_of_a_matrix(path, dtype, pick):
             look_up(session, path, "two", 1000, 999, ids)
         session.grow("table", 2)
         assert look_up(session, path, "three", 2000, 2000, ids) == before
+
+
+def test_a_record_that_lacks_what_came_through_floats_still_holds(path):
+    def both(a, b):
+        return sw.concatenate([b, a.astype("float32").astype("int64")])
+
+    with sw.serial() as session:
+        # The last release saw only this column.
+        look_up(session, path, "one", 1000, 1000, lambda _, b: b)
+        look_up(session, path, "two", 1000, 1000, both)
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            look_up(session, path, "three", 1000, 999, both)
+
+
+@known_issue("changed_hash_passes_through_a_rearranged_float_matrix")
+def test_a_change_is_refused_behind_a_flattened_matrix_of_floats(path):
+    def ids(a, b):
+        return sw.stack([a.astype("float32"), b.astype("float32")], axis=1).ravel()[::2].astype("int64")
+
+    with sw.serial() as session:
+        look_up(session, path, "one", 1000, 1000, ids)
+        try:
+            look_up(session, path, "two", 1000, 999, ids)
+        except sw.GraphError:
+            return
+    expect_fixed(False, "another count was accepted")

@@ -1,71 +1,94 @@
 //! Follows ids back through a matrix that has a column for each feature.
 
-use stepwise_graph::ops::{Concat, Gather, Slice};
+use std::collections::{BTreeMap, BTreeSet};
+
+use stepwise_graph::ops::{Concat, ExpandDims, Gather, Slice, Squeeze, Transpose};
 use stepwise_graph::{Graph, Op, Pure, Value};
 use stepwise_tensor::{DType, kernels};
 
-/// The first position on a value's last axis that matters and the one after the last, unless any may.
-pub type Columns = Option<(usize, usize)>;
+/// A longer axis is not one of features.
+const MOST_COLUMNS: usize = 1 << 14;
+
+/// For some axes of a value, the only positions that matter.
+pub type Columns = BTreeMap<usize, BTreeSet<usize>>;
 
 /// What some columns of a value come from. Floats are followed only as far as ids can be told to be carried in them.
-pub fn sources(graph: &Graph, value: Value, columns: Columns) -> Vec<(Value, Columns)> {
+pub fn sources(graph: &Graph, value: Value, columns: &Columns) -> Vec<(Value, Columns)> {
     let (node, is_integer) = (graph.node(value.node), graph.type_of(value).dtype.is_integer());
-    let width = |value: Value| graph.type_of(value).dims.last()?.known();
-    let is_last = |axis: usize| axis + 1 == graph.type_of(node.inputs[0]).dims.len();
-    let mut inputs = node.inputs.iter().copied();
+    let rank = |value: Value| graph.type_of(value).dims.len();
+    let length =
+        |value: Value, axis: usize| graph.type_of(value).dims[axis].known().filter(|&it| it <= MOST_COLUMNS);
+    let moved = |to: &dyn Fn(usize) -> Option<usize>| {
+        Columns::from_iter(columns.iter().filter_map(|(&axis, it)| Some((to(axis)?, it.clone()))))
+    };
+    let wanted = |axis| columns.get(&axis).cloned().or_else(|| Some((0..length(value, axis)?).collect()));
+    let Some(&first) = node.inputs.first() else { return Vec::new() };
     match &node.op {
-        Op::Pure(Pure::Gather(Gather { axis }))
-            if is_last(*axis)
-                && let Some(picked) = picked(graph, &node.inputs) =>
-        {
-            vec![(node.inputs[0], Some(picked))]
+        &Op::Pure(Pure::Gather(Gather { axis })) => {
+            let ids = node.inputs[1];
+            let mut own = moved(&|at| {
+                if at < axis { Some(at) } else { (at >= axis + rank(ids)).then(|| at + 1 - rank(ids)) }
+            });
+            let only = columns.get(&axis).filter(|_| rank(ids) == 1);
+            own.extend(
+                length(first, axis).and_then(|whole| picked(graph, ids, whole, only)).map(|it| (axis, it)),
+            );
+            [(first, own)].into_iter().chain(is_integer.then(|| (ids, Columns::new()))).collect()
         }
-        Op::Pure(Pure::Slice(Slice { axis, start, step: 1, .. }))
-            if is_last(*axis)
-                && let Some((whole, own)) = width(node.inputs[0]).zip(width(value)) =>
-        {
-            let (start, (first, end)) = (position(start.unwrap_or(0), whole), columns.unwrap_or((0, own)));
-            vec![(node.inputs[0], Some((start + first, start + end)))]
+        &Op::Pure(Pure::Slice(Slice { axis, start, step, .. })) => {
+            let mut own = moved(&|at| (at != axis).then_some(at));
+            if let Some((whole, wanted)) = length(first, axis).zip(wanted(axis)) {
+                let (least, most) = if step > 0 { (0, whole as i64) } else { (-1, whole as i64 - 1) };
+                let start = start.map_or(if step > 0 { least } else { most }, |it| {
+                    from_start(it, whole).clamp(least, most)
+                });
+                own.insert(axis, wanted.iter().map(|&at| (start + at as i64 * step) as usize).collect());
+            }
+            vec![(first, own)]
         }
-        Op::Pure(Pure::Concat(Concat { axis }))
-            if is_last(*axis)
-                && let Some(((first, end), _)) = columns.zip(width(value)) =>
+        &Op::Pure(Pure::Concat(Concat { axis }))
+            if columns.contains_key(&axis) && length(value, axis).is_some() =>
         {
             let mut next = 0;
-            let overlap = |input| {
+            let overlap = |&input: &Value| {
                 let start = next;
-                next += width(input)?;
-                (first < next && start < end)
-                    .then(|| (input, Some((first.max(start) - start, end.min(next) - start))))
+                next += length(input, axis)?;
+                let (mut own, within) = (columns.clone(), columns[&axis].range(start..next));
+                own.insert(axis, within.map(|at| at - start).collect());
+                (!own[&axis].is_empty()).then_some((input, own))
             };
-            inputs.filter_map(overlap).collect()
+            node.inputs.iter().filter_map(overlap).collect()
         }
+        &Op::Pure(Pure::Concat(Concat { axis })) if is_integer || length(value, axis).is_none() => {
+            node.inputs.iter().map(|&it| (it, moved(&|at| (at != axis).then_some(at)))).collect()
+        }
+        Op::Pure(Pure::Transpose(Transpose { axes })) => vec![(first, moved(&|at| Some(axes[at])))],
+        Op::Pure(Pure::ExpandDims(ExpandDims { axes })) => {
+            vec![(
+                first,
+                moved(&|at| (!axes.contains(&at)).then(|| at - axes.iter().filter(|&&it| it < at).count())),
+            )]
+        }
+        Op::Pure(Pure::Squeeze(Squeeze { axes })) => {
+            vec![(first, moved(&|at| (0..).filter(|it| !axes.contains(it)).nth(at)))]
+        }
+        Op::Pure(Pure::Cast(_) | Pure::Identity(_) | Pure::StopGradient(_)) => vec![(first, columns.clone())],
+        Op::Pure(Pure::Check(_)) => vec![(node.inputs[1], columns.clone())],
         op => {
-            let only_passes = matches!(
-                op,
-                Op::Split { .. }
-                    | Op::Pure(Pure::Cast(_) | Pure::Identity(_) | Pure::StopGradient(_) | Pure::Check(_))
-            );
-            let keeps_columns = only_passes || matches!(op, Op::Pure(Pure::Unary(_) | Pure::Binary(_)));
-            let only_reshapes =
-                matches!(op, Op::Pure(Pure::Reshape(_) | Pure::ExpandDims(_) | Pure::Squeeze(_)));
-            if !is_integer && !only_passes && !only_reshapes {
-                return Vec::new();
-            }
-            let with_columns = |input| {
-                (input, columns.filter(|_| (keeps_columns || only_reshapes) && width(input) == width(value)))
+            let only_moves = matches!(op, Op::Split { .. } | Op::Pure(Pure::Reshape(_)));
+            let keeps_last = only_moves || matches!(op, Op::Pure(Pure::Unary(_) | Pure::Binary(_)));
+            let with_columns = |&input: &Value| {
+                let last = |at: usize| {
+                    let own = rank(input).checked_sub(1).filter(|_| keeps_last && at + 1 == rank(value))?;
+                    (length(input, own) == length(value, at)).then_some(own)
+                };
+                (input, moved(&last))
             };
-            match op {
-                Op::Pure(Pure::Cast(_)) => inputs.map(with_columns).collect(),
-                _ if is_integer => {
-                    inputs.filter(|&it| graph.type_of(it).dtype.is_integer()).map(with_columns).collect()
-                }
-                _ => inputs
-                    .find(|&it| graph.type_of(it).dtype.is_float())
-                    .map(with_columns)
-                    .into_iter()
-                    .collect(),
-            }
+            let is_followed = |input: &&Value| match is_integer {
+                true => graph.type_of(**input).dtype.is_integer(),
+                false => only_moves && **input == first,
+            };
+            node.inputs.iter().filter(is_followed).map(with_columns).collect()
         }
     }
 }
@@ -85,16 +108,23 @@ pub fn before_moves(graph: &Graph, mut value: Value) -> Value {
     value
 }
 
-/// The columns that a gather takes, if they are constant.
-fn picked(graph: &Graph, inputs: &[Value]) -> Columns {
-    let Op::Pure(Pure::Constant(ids)) = &graph.node(inputs[1].node).op else { return None };
-    let (ids, whole) = (kernels::cast(ids, DType::I64).ok()?, graph.type_of(inputs[0]).dims.last()?.known()?);
-    let positions = || ids.values::<i64>().iter().map(|&id| position(id, whole));
-    Some((positions().min()?, positions().max()? + 1))
+/// The positions that constant ids take on an axis of some length, perhaps for only some of those ids.
+fn picked(
+    graph: &Graph,
+    ids: Value,
+    length: usize,
+    only: Option<&BTreeSet<usize>>,
+) -> Option<BTreeSet<usize>> {
+    let Op::Pure(Pure::Constant(ids)) = &graph.node(ids.node).op else { return None };
+    let ids = kernels::cast(ids, DType::I64).ok()?;
+    let used = ids.values::<i64>().iter().enumerate().filter(|(at, _)| only.is_none_or(|it| it.contains(at)));
+    Some(
+        used.filter_map(|(_, &id)| usize::try_from(from_start(id, length)).ok().filter(|&it| it < length))
+            .collect(),
+    )
 }
 
 /// As Python counts it.
-fn position(index: i64, length: usize) -> usize {
-    let distance = (index.unsigned_abs() as usize).min(length);
-    if index < 0 { length - distance } else { distance }
+fn from_start(index: i64, length: usize) -> i64 {
+    if index < 0 { index + length as i64 } else { index }
 }

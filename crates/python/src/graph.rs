@@ -167,24 +167,29 @@ impl PyGraph {
     /// Whether the ids of a variable's lookups are computed from a hash; for each `hash(x) % n` in that, and each bare `x % n`
     /// of named values, the fixed `n`, the [`recipe`] of `x`, whether it is bare, and any number that is added to the result; and
     /// all the integers that they come from. It looks behind a hash only if asked to.
-    #[pyo3(signature = (variable, names, through_hashes = false))]
+    #[pyo3(signature = (variable, names, through_hashes = false, through_floats = true))]
     fn id_sources(
         &self,
         variable: u32,
         names: BTreeMap<PyValue, String>,
         through_hashes: bool,
+        through_floats: bool,
     ) -> (bool, BTreeSet<Remainder>, BTreeSet<PyValue>) {
-        let mut pending =
-            Vec::from_iter(row_ids(&self.graph, VariableRef(variable)).into_iter().map(|ids| (ids, None)));
+        let mut pending = Vec::from_iter(
+            row_ids(&self.graph, VariableRef(variable))
+                .into_iter()
+                .map(|ids| (ids, crate::columns::Columns::new())),
+        );
         let (mut seen, mut has_hash, mut moduli) = (BTreeSet::new(), false, BTreeSet::new());
         let (mut offsets, mut integers) = (BTreeMap::new(), BTreeSet::new());
         let is_named = |op: &Op, name: &str| matches!(op, Op::Pure(pure) if pure.name() == name);
         while let Some((value @ Value { node: id, output }, columns)) = pending.pop() {
             let (node, dtype) = (self.graph.node(id), self.graph.type_of(value).dtype);
-            if dtype == stepwise_tensor::DType::Bool || !seen.insert(((id.0, output), columns)) {
+            let is_followed = dtype.is_integer() || through_floats && dtype != stepwise_tensor::DType::Bool;
+            if !is_followed || !seen.insert(((id.0, output), columns.clone())) {
                 continue;
             }
-            let sources = crate::columns::sources(&self.graph, value, columns);
+            let sources = crate::columns::sources(&self.graph, value, &columns);
             if !dtype.is_integer() {
                 pending.extend(sources);
                 continue;

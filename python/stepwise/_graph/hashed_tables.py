@@ -92,7 +92,10 @@ def _sources(
             names[value] = (column.source or name) if by_source else name
             if column.buckets is not None:
                 columns[value] = Hash(column.buckets, column.reserve, True)
-    has_hash, moduli, values = nodes.native.id_sources(table._index, names, through_hashes)
+    has_hash, moduli, values = nodes.native.id_sources(table._index, names, through_hashes, through_hashes)
+    # What comes through floats is an earlier hash beside any other, since older records have only those.
+    if not (through_hashes or has_hash or columns.keys() & values):
+        has_hash, moduli, values = nodes.native.id_sources(table._index, names)
     if is_by_key(table.name, graph.variables):
         return has_hash, set()
     found = {(names[value], it, 0) for value, it in columns.items() if value in values}
