@@ -72,3 +72,49 @@ def test_no_batch_is_owed_from_before_a_call_with_no_callback(session):
         sw.fit(step, lambda index: {} if index < 25 else crash())
     sw.fit(step, 30, on_result=lambda index, _: seen.append(index))
     assert seen == list(range(25, 30))
+
+
+def count_on_a_new_log(store, stop=lambda index, session: None, on_result=lambda *_: None, **more):
+    with sw.local(1, 1, store=store) as cluster, cluster.session("w", "night") as session:
+        total = sw.Graph().variable("total", (), "int64")
+        step = session.compile(total + 0, total.add(1))
+        sw.fit(step, lambda index: stop(index, session) or {}, steps=200, on_result=on_result, **more)
+        return session.read("total")
+
+
+def test_a_loop_that_stops_just_after_its_programs_save_resumes_on_a_new_log(tmp_path):
+    def stop(index, session):
+        if index == 50:
+            session.save()
+        if index == 100:
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        count_on_a_new_log(tmp_path, stop, save_every=None)
+    assert count_on_a_new_log(tmp_path) == 200
+
+
+def test_results_that_went_with_the_log_end_only_one_program(tmp_path):
+    def stop(index, session):
+        if index == 50:
+            session.save()
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        count_on_a_new_log(tmp_path, stop, save_every=None)
+    with pytest.raises(sw.ResultExpired):
+        count_on_a_new_log(tmp_path)
+    assert count_on_a_new_log(tmp_path) == 200
+
+
+def test_a_loops_own_saves_hold_only_batches_that_have_been_reported(cluster, monkeypatch):
+    with cluster.session("own-saves", "night") as session:
+        start_save, reported, owed = session.start_save, [], []
+
+        def note_and_save():
+            owed.append(session.read("total") - len(reported))
+            return start_save()
+
+        monkeypatch.setattr(session, "start_save", note_and_save)
+        sw.fit(adding(session), 100, save_every=20, on_result=lambda index, _: reported.append(index))
+    assert owed and not any(owed)

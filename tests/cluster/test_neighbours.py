@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from concurrent.futures import wait
 
 import numpy as np
@@ -98,3 +99,13 @@ def test_a_loop_that_saves_nothing_ends_without_the_store_after_an_abandoned_one
     how = {"save_every": None, "final_save": False, "patience": 5, "on_result": on_result}
     error = error_of(sw.fit, adder(session), 100, **how)
     assert not error, f"with a total of {session.read('total')}: {error!r}"
+
+
+def test_a_first_value_fails_in_time_and_alone_beside_a_long_step(cluster, store):
+    session = cluster.session()
+    adder(session).run()
+    long = counting_step(session).submit(FOR_EVER)
+    inject.hang_store(store)
+    began = time.monotonic()
+    error = error_of(adder, session, "new", (50_000, 8), init=np.ones((50_000, 8), "float32"))
+    assert error and time.monotonic() - began <= 30 and not long.done()

@@ -19,6 +19,8 @@ class Callback:
     def __init__(self, submitter: Submitter, on_result: Callable[[int, Result], object] | None) -> None:
         self._submitter, self._on_result = submitter, on_result
         self._session, self._prefix = submitter.step.session, submitter.prefix
+        self.is_recorded = on_result is not None and self._session._shares_run
+        """Whether a later program may have to go on from where it has come."""
         self._next: int | None = None
         """The first batch that is yet to be reported, once that is known."""
 

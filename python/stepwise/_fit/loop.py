@@ -188,9 +188,9 @@ class Loop:
 
     def _train(self) -> None:
         while True:
-            while len(self.window) < self.in_flight and self._submit_next():
-                hurry = self.batches.kept_bytes > HURRY_BYTES
-                self.saver.start_if_due(self.progress.done + len(self.window), self.progress.done, hurry)
+            while len(self.window) < self.in_flight and not self._drains_for_save() and self._submit_next():
+                if not self.callback.is_recorded:
+                    self._save_if_due()
             if not self.window:
                 return
             self._take_oldest()
@@ -199,6 +199,19 @@ class Loop:
             # With no checkpoint to be had, memory stays bounded at the price of not being able to replay.
             if self.saver.failing and self.batches.kept_bytes > FULL_BYTES:
                 self.batches.forget(self.progress.done)
+
+    def _save_if_due(self) -> None:
+        done, hurry = self.progress.done, self.batches.kept_bytes > HURRY_BYTES
+        self.saver.start_if_due(done + len(self.window), done, hurry)
+
+    def _drains_for_save(self) -> bool:
+        """Results go with the masters' log, so a checkpoint should hold no batch that is not reported."""
+        if not self.callback.is_recorded:
+            return False
+        if not self.window:
+            self._save_if_due()
+            return False
+        return self.saver.is_due(self.progress.done + len(self.window), self.batches.kept_bytes > HURRY_BYTES)
 
     def _submit_next(self) -> bool:
         assert self.progress.reached is not None and self.recovery.start, (

@@ -52,13 +52,16 @@ class Saver:
 
     def start_if_due(self, submitted: int, committed: int, hurry: bool) -> None:
         """`submitted` and `committed` count batches from the first."""
+        if self.is_due(submitted, hurry):
+            self._under_way = self._session.start_save(), committed
+            self._last_index, self._last_time = submitted, time.monotonic()
+
+    def is_due(self, submitted: int, hurry: bool) -> bool:
         seconds = time.monotonic() - self._last_time
         due = submitted - self._last_index >= self._every_steps or seconds >= self._every_seconds
         due |= self.failing and seconds >= RETRY_SECONDS
         # A failing store must not be asked again after every step.
-        if self._under_way is None and (due or (hurry and seconds >= 1)):
-            self._under_way = self._session.start_save(), committed
-            self._last_index, self._last_time = submitted, time.monotonic()
+        return self._under_way is None and (due or (hurry and seconds >= 1))
 
     def save_first(self, step: int, standing: set[int]) -> None:
         """Waits for a checkpoint that holds this step, unless saves are to be made only at the end."""

@@ -66,6 +66,17 @@ impl Plans {
         callers.any(|other| other.connection == caller.connection && other.call < caller.call)
     }
 
+    /// Whose compiles may be waiting for first values to be written.
+    pub fn callers_awaiting_first_values(&self, cx: &Context) -> impl Iterator<Item = Caller> {
+        let (metadata, is_writing) = (cx.metadata(self.id), self.first_values.bytes_under_way() > 0);
+        let is_new = |variable: &Variable| metadata.variable(&variable.name).is_none();
+        let waiting = self
+            .compiles
+            .iter()
+            .filter(move |it| is_writing && it.compiled.step.graph.variables().iter().any(is_new));
+        waiting.map(|it| it.caller)
+    }
+
     pub fn has_compiles(&self) -> bool {
         !self.compiles.is_empty()
     }

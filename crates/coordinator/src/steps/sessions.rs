@@ -274,7 +274,8 @@ impl Steps {
         Ok(is_new)
     }
 
-    /// Records how a loop stands. Says whether the answer must wait for a manifest, because other loops may build on its unsaved batches.
+    /// Records how a loop stands. Says whether the answer must wait for a manifest, because other loops may build on its unsaved batches,
+    /// or because its program may end the cluster before the store knows how far its callback has come.
     pub fn set_loop(
         &self,
         cx: &mut Context,
@@ -290,8 +291,12 @@ impl Steps {
             // Other loops may have accepted the loss of its batches.
             self.check_losses(cx, id)?;
         }
+        let has_count = || {
+            cx.metadata(self.id).loops.unended.iter().any(|it| it.prefix == prefix && it.reported.is_some())
+        };
+        let leaves_count = state == LoopState::Interrupted && has_count();
         cx.edit(self.id, Edit::Loop(prefix, id, state));
-        Ok(is_unsaved && cx.state(self.id).has_unpublished_write())
+        Ok(leaves_count || is_unsaved && cx.state(self.id).has_unpublished_write())
     }
 
     /// The last loop that a session's run began.

@@ -155,6 +155,7 @@ impl Workspace {
             .snapshots
             .save_callers()
             .chain(self.snapshots.scrub_callers())
+            .chain(self.plans.callers_awaiting_first_values(cx))
             .chain(self.durability.callers(cx).map(|(caller, _)| caller));
         self.store_waits.note_waits(callers.map(wait_of).chain(held), cx.now);
         self.store_waits.history_moved_at =
