@@ -11,7 +11,9 @@ A reader of `x` and `y` is launched behind a long writer of `x`. It can have no 
 | Keep a reader in its queue while a long writer runs | The writer may not be long yet. And beside a pipeline of long writers the reader would never run |
 | Take it back, and launch it again when that writer has ended | It starves in the same way, since the next writer has been launched by then |
 | Launch every reader on the committed versions | Each would cost a record, and every shard would keep old rows for it, even in a job with no long step |
-| **Take it back once, and then launch it on the committed versions** | Chosen. It has its number from that launch, so it is never in the way again |
+| **Take it back once, and then launch it on the committed versions** | Chosen. It can then be given a number at any time, so it is never in the way again |
+
+The first build reserved that number at the launch. The head could then be a number that no step ever filled, and a checkpoint named it (`slices` 820007842, and `relapses` 410054175). It is now reserved just before the next write commits, as any reader's is.
 
 A reader behind its own session's long step must see that step's writes. It waits in its queue, where it holds back nobody.
 

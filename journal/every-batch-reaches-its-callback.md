@@ -19,4 +19,4 @@ A callback that raises an ordinary exception counts as called. The program has h
 The first build left the store to learn the count from whatever manifest came next. But a callback that saves is behind its own checkpoint, so every resumption without the log would have raised for results that it had been given.
 A count that follows a saved batch now has a manifest written, within about a second.
 
-The count is kept with the loop's entry, and so goes when [the masters forget the loop](fit-owns-its-session.md). Masters of `dd8ab6c7` keep none, so the fix begins once all have been upgraded.
+The count was first kept in the loop's entry, and went when [the masters forgot the loop](fit-owns-its-session.md). It now stays until the loop or its run ends, or the workspace has 1,024 forgotten loops. Masters of `dd8ab6c7` keep none, so the fix begins once all have been upgraded.

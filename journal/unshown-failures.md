@@ -11,7 +11,6 @@ These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a 
 
 ## A checkpoint's number
 
-- A save had the number of a read-only step that was overtaken and then failed, so no step has that number. The simulator's `saved` check refuses that. No step wrote in between (`relapses` 410054175 at `bd9afcac`).
 
 ## Errors that a recorded bug may explain
 

@@ -118,3 +118,14 @@ def test_a_loops_own_saves_hold_only_batches_that_have_been_reported(cluster, mo
         monkeypatch.setattr(session, "start_save", note_and_save)
         sw.fit(adding(session), 100, save_every=20, on_result=lambda index, _: reported.append(index))
     assert owed and not any(owed)
+
+
+def test_a_loop_that_the_masters_have_forgotten_still_reports_every_batch(cluster):
+    assert hand_on(cluster, "forgotten", 16, 1, "dies").returncode == -9
+    with cluster.session("forgotten", "other") as session:
+        step = session.compile(updates=sw.Graph().variable("other", ()).add(1))
+        for index in range(64):
+            with pytest.raises(Crash):
+                sw.fit(step, lambda _: crash(), save_every=None, name=f"trial-{index}")
+        assert session._known_loops().forgotten == ["night/fit0/"]
+    assert hand_on(cluster, "forgotten", 16, 1, "lives").stdout.split() == list("456789")

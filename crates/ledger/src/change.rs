@@ -237,7 +237,7 @@ pub enum Edit {
     ReplaceVariable(VariableId),
     /// A change to what any session is held to when it connects again.
     Sessions(SessionsEdit),
-    /// A change to what is known of the loop with this prefix, if it has not ended. Since version 12.
+    /// A change to what is known of the loop with this prefix. Since version 12.
     OfLoop(String, LoopEdit),
     /// Replaces the list of the variables that steps have made, and that no client has been told of. Since version 12.
     Provisional(BTreeSet<VariableId>),

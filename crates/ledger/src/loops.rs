@@ -18,13 +18,9 @@ pub struct Loops {
     /// Writes may have gone unrecorded beside any loop whose prefix begins with one of these.
     #[serde(default)]
     pub forgotten: BTreeSet<String>,
-}
-
-impl Loops {
-    /// How many batches have been reported, for each prefix that has such a count.
-    pub fn reported(&self) -> BTreeMap<String, u64> {
-        self.unended.iter().filter_map(|it| Some((it.prefix.clone(), it.reported?))).collect()
-    }
+    /// For the unended and the forgotten loops that have a callback, how many batches that has been given.
+    #[serde(default)]
+    pub reported: BTreeMap<String, u64>,
 }
 
 /// A loop that is running, or that may be resumed.
@@ -40,9 +36,6 @@ pub struct Loop {
     /// How many saves have followed its last batch.
     #[serde(default)]
     pub(crate) idle_saves: u32,
-    /// How many of its batches have been reported to its program's callback, if that has one.
-    #[serde(default)]
-    pub reported: Option<u64>,
     /// Whether its program seems to have gone for good. The store does not have this.
     #[serde(default)]
     pub is_abandoned: bool,
@@ -59,8 +52,8 @@ pub enum LoopEdit {
 
 impl Loop {
     /// A loop of which only the store knows, so that anyone may be running it.
-    pub fn recovered(prefix: String, reported: Option<u64>) -> Self {
-        Self { prefix, session: None, is_shared: true, idle_saves: 0, reported, is_abandoned: false }
+    pub fn recovered(prefix: String) -> Self {
+        Self { prefix, session: None, is_shared: true, idle_saves: 0, is_abandoned: false }
     }
 
     /// Whether its only session has stopped it. Its program may never resume it, as after stopping early.

@@ -88,7 +88,10 @@ impl Steps {
 
     /// Commits the step that is due. A barrier or a failure is left to the caller, since it concerns more than the steps.
     /// Gives nothing for a barrier whose connection has closed.
-    pub fn settle(&mut self, cx: &mut Context, Due { at, readers }: Due) -> Option<Settled> {
+    pub fn settle(&mut self, cx: &mut Context, Due { at, mut readers }: Due) -> Option<Settled> {
+        readers.extend(self.readers_ahead_of(at));
+        readers.sort_unstable();
+        readers.dedup();
         readers.into_iter().for_each(|reader| self.reserve_number(cx, reader));
         let Some(attempt) = &mut self.order.slots[at].attempt else {
             let pending = self.order.remove(at).pending;
@@ -159,7 +162,7 @@ impl Steps {
         cx.out.reply_after_log(pending.caller, Err(Error::StepFailed(error)));
     }
 
-    pub(super) fn reserve_number(&mut self, cx: &mut Context, at: usize) {
+    fn reserve_number(&mut self, cx: &mut Context, at: usize) {
         let Slot { pending, attempt: Some(attempt) } = &mut self.order.slots[at] else {
             unreachable!("it is a reader")
         };

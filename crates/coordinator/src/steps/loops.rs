@@ -37,15 +37,17 @@ impl Steps {
         let orphaned_keys =
             series().filter_map(|it| Some(join_key(&it.stem, it.to_redo.first()?.start))).collect();
         let forgotten = loops.forgotten.iter().cloned().collect();
-        let reported = loops.reported();
+        let reported = loops.reported.clone();
         cx.charge_work(self.id, series().count());
         Reply::Loops { unended, forgotten, interrupted, orphaned, orphaned_keys, reported }
     }
 
     /// Records how far a loop's callback has come, for the program that may resume it. Says whether that is news.
     pub fn note_reported(&self, cx: &mut Context, prefix: String, batches: Option<u64>) -> bool {
+        let loops = &cx.metadata(self.id).loops;
+        let known = loops.reported.get(&prefix).copied();
         let is_news =
-            cx.metadata(self.id).loops.unended.iter().any(|it| it.prefix == prefix && it.reported != batches);
+            known != batches && (known.is_some() || loops.unended.iter().any(|it| it.prefix == prefix));
         if is_news {
             self.edit_loop(cx, prefix, LoopEdit::Reported(batches));
         }

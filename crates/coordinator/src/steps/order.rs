@@ -226,7 +226,7 @@ impl Order {
     pub fn doomed_slots(&self) -> Vec<bool> {
         let (mut written, mut sessions) = (FxHashSet::default(), FxHashSet::default());
         let is_doomed = |Slot { pending, attempt }: &Slot| {
-            let follower = attempt.iter().filter(|attempt| attempt.reserved_number.is_none());
+            let follower = attempt.iter().filter(|attempt| !attempt.goes_ahead());
             let mut used = follower.flat_map(|attempt| &attempt.route.variables);
             if !pending.is_aborted_slot() {
                 if !sessions.contains(&pending.session) && !used.any(|variable| written.contains(variable)) {
@@ -304,9 +304,9 @@ impl Order {
             self.recorded.iter().map(|&(_, ticket, _)| ticket).filter(|&ticket| ticket < self.durable);
         // Rule: a reader that has been overtaken still reads the versions that it was launched with.
         let seated = self.slots.iter().filter(|slot| slot.is_out_of_the_way());
-        let seated = seated.filter_map(|slot| slot.attempt.as_ref());
-        let seated = seated.flat_map(|attempt| attempt.pins.iter().copied().chain([attempt.key.ticket]));
-        let mut pins: Vec<_> = pins.chain(seated).collect();
+        let seated = seated.filter_map(|slot| Some(slot.attempt.as_ref()?.key.ticket));
+        let ahead = self.attempts().flat_map(|attempt| attempt.pins.iter().copied());
+        let mut pins: Vec<_> = pins.chain(seated).chain(ahead).collect();
         pins.sort_unstable();
         pins.dedup();
         Watermark {
@@ -393,7 +393,7 @@ impl Order {
 
     /// Whether a running step writes any of these variables.
     pub fn is_writing_any(&self, variables: &[VariableId]) -> bool {
-        self.attempts().any(|attempt| variables.iter().any(|variable| attempt.route.writes_to(variable)))
+        self.attempts().any(|attempt| variables.iter().any(|id| attempt.route.writes_to(id)))
     }
 
     /// Those of `readers` that read what the slot writes, and any before them in their sessions.
@@ -436,6 +436,13 @@ fn note_writes(tentative: &mut Tentative, state: &WorkspaceState, route: &Route,
     }
 }
 
+impl Attempt {
+    /// Whether it is a reader that comes before the writers which were running when it was launched.
+    pub fn goes_ahead(&self) -> bool {
+        !self.pins.is_empty()
+    }
+}
+
 impl Slot {
     pub fn is_withdrawn(&self) -> bool {
         self.attempt.as_ref().is_some_and(|attempt| attempt.is_withdrawn)
@@ -461,7 +468,9 @@ impl Slot {
 impl Ahead {
     /// Rule: a step overtakes another only if neither writes what the other uses.
     fn allows(&self, slot: &Slot) -> bool {
-        let Some(Attempt { route, reserved_number: None, .. }) = &slot.attempt else { return true };
+        let Some(Attempt { route, .. }) = slot.attempt.as_ref().filter(|it| !it.goes_ahead()) else {
+            return true;
+        };
         !route.variables.iter().any(|variable| self.written.contains(variable))
             && !route.writes.iter().any(|variable| self.used.contains(variable))
     }

@@ -2,8 +2,8 @@
 //!
 //! A reader is launched on the newest versions, and can be given no number until their writers have theirs. Meanwhile no later
 //! writer of anything that it reads can commit. If that may last, the reader *gives way*: it is taken back, and once its own
-//! session's earlier steps have their numbers it *goes ahead* of the running writers. It then reads the committed versions, and takes
-//! its number as it is launched, so it never gives way twice.
+//! session's earlier steps have their numbers it *goes ahead* of the running writers. It then reads the committed versions, and can be
+//! given a number at any time, so it never gives way twice.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use stepwise_protocol::client::SessionId;
 
 use super::Steps;
+use super::order::{Attempt, Slot};
 use super::requests::RequestKind;
 use crate::context::Context;
 
@@ -46,8 +47,22 @@ impl Steps {
         !taken.is_empty()
     }
 
-    /// Whether all of a session's slots have their numbers, or need none.
+    /// Whether all of a session's slots have their numbers, need none, or go ahead.
     pub(super) fn is_out_of_the_way(&self, id: SessionId) -> bool {
-        self.order.slots.iter().all(|slot| slot.pending.session != id || slot.is_out_of_the_way())
+        let mut own = self.order.slots.iter().filter(|slot| slot.pending.session == id);
+        own.all(|slot| slot.is_out_of_the_way() || slot.attempt.as_ref().is_some_and(Attempt::goes_ahead))
+    }
+
+    /// The readers that go ahead and have no numbers yet, if this slot is about to commit a write.
+    ///
+    /// Rule: a number is reserved only just before a commit, so the head, which checkpoints and losses name, is always a step.
+    pub(super) fn readers_ahead_of(&self, at: usize) -> Vec<usize> {
+        let writes = |it: &Attempt| matches!(it.outcome, Some(Ok(_))) && !it.route.writes.is_empty();
+        if !self.order.slots[at].attempt.as_ref().is_some_and(writes) {
+            return Vec::new();
+        }
+        let is_due =
+            |slot: &Slot| slot.attempt.as_ref().is_some_and(Attempt::goes_ahead) && !slot.is_out_of_the_way();
+        self.order.slots.iter().enumerate().filter(|(_, slot)| is_due(slot)).map(|(at, _)| at).collect()
     }
 }

@@ -213,9 +213,6 @@ impl Steps {
         outranked.inspect(|&width| cx.precedence.note_launched(attempt.key, width, cx.now));
         self.crashes.note_launch(key);
         self.order.push(Slot { pending, attempt: Some(attempt) });
-        if goes_ahead {
-            self.reserve_number(cx, self.order.slots.len() - 1);
-        }
         Ok(has_predecessor)
     }
 

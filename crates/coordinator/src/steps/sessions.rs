@@ -291,10 +291,8 @@ impl Steps {
             // Other loops may have accepted the loss of its batches.
             self.check_losses(cx, id)?;
         }
-        let has_count = || {
-            cx.metadata(self.id).loops.unended.iter().any(|it| it.prefix == prefix && it.reported.is_some())
-        };
-        let leaves_count = state == LoopState::Interrupted && has_count();
+        let leaves_count =
+            state == LoopState::Interrupted && cx.metadata(self.id).loops.reported.contains_key(&prefix);
         cx.edit(self.id, Edit::Loop(prefix, id, state));
         Ok(leaves_count || is_unsaved && cx.state(self.id).has_unpublished_write())
     }

@@ -129,13 +129,13 @@ impl Steps {
         let (mut stalls, mut ahead) = (Vec::new(), Vec::<StalledAttempt>::new());
         for Slot { pending, attempt } in self.order.slots.iter().filter(|slot| slot.pending.step().is_some())
         {
-            let Some(Attempt { route, launched, outcome, reserved_number, .. }) = attempt else { continue };
+            let Some(attempt @ Attempt { route, launched, outcome, .. }) = attempt else { continue };
             let own = match outcome {
                 Some(Err(failure)) if failure.is_transient => Some((*launched, failure.message.clone())),
                 _ => route.silence(cx),
             };
             let followed = ahead.iter().find(|it| it.holds_others && route.conflicts_with(it.route));
-            let followed = followed.filter(|_| reserved_number.is_none());
+            let followed = followed.filter(|_| !attempt.goes_ahead());
             let of_session = ahead.iter().rfind(|it| it.session == pending.session);
             let holds_others = !route.writes.is_empty();
             let cause = |it: &StalledAttempt| (it.since, it.why.clone());

@@ -202,7 +202,7 @@ fn metadata_with_additions() -> Metadata {
     {
         Arc::make_mut(&mut entry.declaration).provenance = provenance;
     }
-    let unended = vec![Loop::recovered("night/fit0/".into(), None)];
+    let unended = vec![Loop::recovered("night/fit0/".into())];
     metadata.loops = Loops { unended, last_outside_write: StepNumber(9), ..Loops::default() };
     (metadata.losses[0].exact, metadata.losses[0].hides_write) = (false, true);
     let from_checkpoint = Provenance::Checkpoint { workspace: "prod".into(), id: "step-3.1.4".into() };

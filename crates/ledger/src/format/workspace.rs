@@ -284,7 +284,7 @@ pub fn encode_manifest_with(metadata: &Metadata, reserved: StepNumber, indexes: 
             unended: metadata.loops.unended.iter().map(|it| it.prefix.clone()).collect(),
             last_outside_write: metadata.loops.last_outside_write.0,
             forgotten: metadata.loops.forgotten.iter().cloned().collect(),
-            reported: metadata.loops.reported(),
+            reported: metadata.loops.reported.clone(),
         }),
         keeps: StoredKeeps::new(&metadata.keeps),
         fork: metadata.fork.as_ref().map(StoredFork::new),
@@ -292,7 +292,7 @@ pub fn encode_manifest_with(metadata: &Metadata, reserved: StepNumber, indexes: 
         standing_drops: Vec::new(),
     };
     let has_repair = metadata.checkpoints.iter().any(|it| it.inherited_digest.is_some());
-    let has_reports = metadata.loops.unended.iter().any(|it| it.reported.is_some());
+    let has_reports = !metadata.loops.reported.is_empty();
     encode_in(if has_repair || has_reports { VERSION } else { USUAL_VERSION }, "manifest", &stored)
 }
 
@@ -321,10 +321,8 @@ fn load(stored: StoredManifest, resolver: &mut Resolver) -> Result<Metadata, Fla
             hides_write,
         };
     let load_loops = |StoredLoops { unended, last_outside_write, forgotten, reported }| Loops {
-        unended: unended
-            .into_iter()
-            .map(|it| Loop::recovered(it.clone(), reported.get(&it).copied()))
-            .collect(),
+        unended: unended.into_iter().map(Loop::recovered).collect(),
+        reported,
         forgotten: forgotten.into_iter().collect(),
         last_outside_write: StepNumber(last_outside_write),
     };

@@ -18,7 +18,7 @@ use stepwise_protocol::client::{LoopState, SessionId};
 use super::WorkspaceState;
 use crate::change::Commit;
 use crate::history::{Request, RunId};
-use crate::loops::{Loop, LoopEdit};
+use crate::loops::{Loop, LoopEdit, Loops};
 use crate::manifest::Serial;
 
 /// The most unended loops that a workspace keeps track of. The oldest is forgotten beyond that.
@@ -57,9 +57,9 @@ impl WorkspaceState {
     pub(super) fn set_loop(&mut self, prefix: &str, session: SessionId, state: LoopState) {
         let unended = &mut self.metadata.loops.unended;
         let earlier = unended.iter().position(|it| it.prefix == prefix).map(|at| unended.remove(at));
-        let reported = earlier.as_ref().and_then(|it| it.reported);
         let is_shared = earlier.is_some_and(|it| it.is_shared || it.session.is_some_and(|it| it != session));
         if let LoopState::Ended(last) = state {
+            self.metadata.loops.reported.remove(prefix);
             if self.records_outside_writes() {
                 self.note_outside_write(last.min(self.metadata.head), None);
             }
@@ -68,14 +68,7 @@ impl WorkspaceState {
             }
         } else {
             let session = (state == LoopState::Running).then_some(session);
-            let this = Loop {
-                prefix: prefix.into(),
-                session,
-                is_shared,
-                idle_saves: 0,
-                reported,
-                is_abandoned: false,
-            };
+            let this = Loop { prefix: prefix.into(), session, is_shared, idle_saves: 0, is_abandoned: false };
             let leaves_batches = this.is_interrupted() && unended.iter().any(|it| it.session.is_some());
             unended.push(this);
             if unended.len() > MOST_LOOPS {
@@ -89,13 +82,16 @@ impl WorkspaceState {
     }
 
     pub(super) fn edit_loop(&mut self, prefix: &str, edit: LoopEdit) {
-        let Some(this) = self.metadata.loops.unended.iter_mut().find(|it| it.prefix == prefix) else {
-            return;
-        };
+        let loops = &mut self.metadata.loops;
         match edit {
-            LoopEdit::Reported(batches) => this.reported = batches,
+            LoopEdit::Reported(Some(batches)) => _ = loops.reported.insert(prefix.into(), batches),
+            LoopEdit::Reported(None) => _ = loops.reported.remove(prefix),
             LoopEdit::Abandoned => {
-                this.is_abandoned = true;
+                loops
+                    .unended
+                    .iter_mut()
+                    .filter(|it| it.prefix == prefix)
+                    .for_each(|it| it.is_abandoned = true);
                 self.forget_loop(prefix.into());
             }
         }
@@ -110,6 +106,7 @@ impl WorkspaceState {
             is_of(prefix, run) && runs.iter().all(|(name, it)| it.ended || !is_of(prefix, name))
         };
         loops.forgotten.retain(|prefix| !is_over(prefix));
+        loops.reported.retain(|prefix, _| !is_over(prefix));
         let ended = loops.unended.extract_if(.., |it| is_over(&it.prefix)).count();
         if ended > 0 && self.records_outside_writes() {
             self.note_outside_write(self.metadata.head, None);
@@ -155,10 +152,11 @@ impl WorkspaceState {
     }
 
     fn forget_loop(&mut self, prefix: String) {
-        let forgotten = &mut self.metadata.loops.forgotten;
+        let Loops { forgotten, reported, unended, .. } = &mut self.metadata.loops;
         forgotten.insert(prefix);
         if forgotten.len() > MOST_FORGOTTEN_LOOPS {
             *forgotten = BTreeSet::from([String::new()]);
+            reported.retain(|prefix, _| unended.iter().any(|it| it.prefix == *prefix));
         }
         self.forgot_loop_after = Some(self.metadata.serial);
     }

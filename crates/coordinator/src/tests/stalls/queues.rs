@@ -6,7 +6,7 @@ use stepwise_tensor::Tensor;
 
 use super::apart;
 use crate::tests::sharing::{adding_to, client_of, reading};
-use crate::tests::world::seconds;
+use crate::tests::world::{number, seconds};
 
 #[test]
 fn a_step_or_a_save_whose_shard_is_gone_fails_in_time_however_far_back_it_is() {
@@ -52,6 +52,29 @@ fn a_step_is_not_held_up_by_a_reader_that_waits_for_a_stalled_step() {
     assert_eq!(world.stalled_for(&mut near, call), before);
     launches.iter().for_each(|launch| world.stage(launch));
     assert!(world.wait(&near, call).is_ok());
+}
+
+#[test]
+fn a_reader_that_goes_ahead_takes_no_number_until_a_write_commits() {
+    let (mut world, mut near, mut far) = apart();
+    let mut reader = client_of(&mut world, "w", None, reading(&["v", "far"]));
+    let long = world.submit(&mut far, "long");
+    let launched = world.take_launches();
+    let read = world.submit(&mut reader, "reader");
+    world.pass(seconds(1));
+    world.take_launches();
+    let call = world.submit(&mut near, "behind");
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    let behind = number(world.wait(&near, call)).unwrap();
+    world.pass(seconds(1));
+    let again = world.take_launches();
+    assert_eq!(again.len(), 1, "the reader has been launched again");
+    assert_eq!(world.ledger.workspaces.values().next().unwrap().metadata.head.0, behind);
+    launched.iter().chain(&again).for_each(|launch| world.stage(launch));
+    assert_eq!(
+        [world.wait(&reader, read), world.wait(&far, long)].map(number),
+        [Ok(behind + 1), Ok(behind + 2)]
+    );
 }
 
 #[test]
