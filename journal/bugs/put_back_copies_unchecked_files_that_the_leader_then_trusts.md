@@ -10,4 +10,4 @@
 
 **Cost.** A save that is later than the backup's manifest is never used, even if its parts were whole.
 
-**Test.** `test_a_whole_backup_serves_though_a_later_part_in_it_is_cut_short` in `tests/open_bugs/test_operators_tools.py`.
+**Test.** `test_a_whole_backup_serves_though_a_later_part_in_it_is_cut_short` in `tests/cluster/test_backups_beside_drops.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Parts that are known to be missing do not count. No end of a loop is let go while any workspace has yet to be compared with a backup.
 
-**Test.** `test_checkpoints_that_a_put_back_erased_take_no_room_from_a_loops_final_save` in `tests/open_bugs/test_operators_tools.py`.
+**Test.** `test_checkpoints_that_a_put_back_erased_take_no_room_from_a_loops_final_save` in `tests/cluster/test_backups_beside_drops.py`.
