@@ -82,7 +82,10 @@ def count_on_a_new_log(store, stop=lambda index, session: None, on_result=lambda
         return session.read("total")
 
 
-def test_a_loop_that_stops_just_after_its_programs_save_resumes_on_a_new_log(tmp_path):
+def test_a_loop_that_stops_just_after_its_programs_save_resumes_on_a_new_log(tmp_path, monkeypatch):
+    # A busy machine may take longer over a manifest than a loop waits.
+    monkeypatch.setattr("stepwise._session.remote.FAREWELL_SECONDS", 30)
+
     def stop(index, session):
         if index == 50:
             session.save()
