@@ -4,7 +4,7 @@ A model that wrote none of the product recorded what clients sent and got back a
 It used [the thirteenth check](promise-check-13.md)'s recorder and checker, and added mixed releases, reset connections, failing disks and idle workspaces. Every node and client of a record
 was a process of its own, under TLS. Two or three runs shared four cores of a busy machine. "Held" speaks only for the cases that were recorded.
 
-**Four new bugs were found, all by reading.** Each showed in 2 runs of 2, and not without its trigger. Their fixes came later, and this check did not run them.
+**Four new bugs were found, all by reading.** Each showed in 2 runs of 2, and not without its trigger. Their fixes came later, and have [a record of their own](#the-record-on-the-fixes-of-the-core).
 
 | Bug | Kind | Promises | In `dd8ab6c7` |
 |---|---|---|---|
@@ -69,3 +69,34 @@ Large packets were not dropped, clocks did not jump, and no backup was put back 
 | Read | If compiling a step again is refused with `Overloaded` or `GraphError`, a step that is sent again gets that error, though it may have committed |
 | Read | A late copy of a session's first `Open` could make a workspace again after its drop. `masters add` and `remove` have no guard against late copies either |
 | Read | A step that is queued when another session ends its run still commits |
+
+## The record on the fixes of the core
+
+A model that wrote none of the fixes ran the same recorder and checker at `e64a14ec`, with 150 s of faults in each record. Up to five runs shared eight cores of a busy machine.
+**No confirmed step or save was lost unannounced, and no answer was wrong.** Later commits were not run. They include `f79e1a62`, which changes when a reader that goes ahead gets its number.
+
+| Faults | Seed | Calls | Struck | Result |
+|---|--:|--:|--:|---|
+| Overlapping kills, freezes and cuts of nodes, clients and the store | 1501 | 7,368 | 47 | Held |
+| Kills of tasks, machines and leaders, among few steps and many saves | 1503 | 6,400 | 61 | Held |
+| Single faults, with tables ten times as large and tasks of 96 MiB, on S3 | 1506 | 11,393 | 26 | Held |
+| All masters restart, on their own, old or empty disks, on S3 | 1507 | 10,503 | 60 | Held |
+| SIGTERM to one or two machines, also as the leader is lost, and drains | 1508 | 21,772 | 29 | Held |
+| Lost answers, reset connections and lost leaders, among long steps | 1505 | 6,396 | 46 | 24 steps took over 30 s, and up to 38 s. All else held |
+| Mixed, with one or more old masters: single faults and 456 cancelled steps | 1502 | 7,454 | 31 | Held |
+| Mixed: overlapping faults and old disks, among long steps and cancels, on S3 | 1504 | 4,339 | 50 | Seven steps of one burst were told `StepsLost` after 35 s. All else held |
+
+Those two records had steps that loop a million times or more, and a fault every few seconds. That is the likely cause of the late answers, but neither was run again without them.
+
+Such records write nearly every shard between saves, so they seldom have one reloaded. A second program wrote its tables rarely, and kept their sums in a variable with two copies.
+Four runs of it had 4,503 steps and 93 faults. All 3,008 exports, stored checkpoints, held snapshots and results of reading steps added up, and no step or read missed an earlier write.
+One run had agents of `dd8ab6c7`. Another had tasks of 28 MiB, which moved pinned versions to disk.
+
+| What else ran | Result |
+|---|---|
+| Six sessions queued 657 saves among new variables, drops, moves and reshards, through 37 faults | Each checkpoint had its step's values |
+| A shard was lost after its last checkpoint's part had been damaged or deleted, or the store swapped for an older copy | Its reads raised `CheckpointError`, and gave no older value |
+| The programs of this check's four bugs, and of eleven in launches, backups, copies, reloads and callbacks | Fourteen passed. A loop with a callback that was stopped just after a save still raised `ResultExpired` once on a new log. A later commit is meant to fix that |
+
+One lead is left. With tasks of 28 MiB, up to 24 MB of it shards, a step that usually ran sometimes got `StepFailed` for `task_memory` within a second, while its user's other workspaces trained.
+It needed no save and no fault. A program with one task did not show it.
