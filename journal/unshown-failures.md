@@ -1,6 +1,13 @@
 # Failures that no expected failure shows
 
-These were seen, or are admitted by the documents, as of `dd8ab6c7`. None has a fix, or a test that is expected to fail. A seed's course changes with any change of timing, so replay it at the commit that is named, with `./run simulate --family FAMILY --trace SEED`.
+These were seen, or are admitted by the documents. None has a fix, or a test that is expected to fail. A seed's course changes with any change of timing, so replay it at the commit that is named, with `./run simulate --family FAMILY --trace SEED`.
+
+## What remains of fixed bugs
+
+- [Two PyTorch modules](bugs/torch_two_modules_share_their_weights.md) still share weights of one name if each is loaded and called in turn for separate steps.
+- [An additive mask](bugs/attention_takes_an_additive_mask_for_its_opposite.md) that is fed, and has only zeroes, cannot be told from one that hides everything.
+- [A growth](bugs/grow_repeats_a_weight_that_is_named_after_the_table.md) by name alone has no graph to say which variables are weights.
+- [A forgotten loop's count](bugs/forgotten_loop_leaves_batches_out_of_its_callback.md) goes after 1,024 later ones.
 
 ## Late calls
 
