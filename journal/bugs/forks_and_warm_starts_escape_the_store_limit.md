@@ -6,6 +6,10 @@
 
 **Cause.** `Context::check_store_bytes` is called only by `Snapshots::save` and for uploads. `check_new_variables` in `crates/coordinator/src/plans/new_variables.rs`, `Imports::begin` and `InlineValues::write` do not call it.
 
-**Fix.** Every new variable's stored first value is checked where the memory quota is. A copy's size is known only once it has been made, so one begins if its owner is within the limit, and is swept if it does not fit. Usage is counted once a second, so forks that end within one second can pass the limit together, as saves can. A user who is past the limit can no longer evaluate a checkpoint.
+**First fix, incomplete.** It checked a first value once it had been written, since only then was its size known. The calls were refused, but the program still found 73 MiB under a limit of 32, and copies that ran together all passed.
 
-**Test.** `test_first_values_are_held_to_the_stores_limit` in `tests/cluster/test_access_and_store_limits.py`.
+**Fix.** A first value claims its room before anything is written, and the claim counts at once. A copy claims the size of its rows, or that of its source's parts if it keeps the source's initializer and those are smaller. It claims more if it turns out to write more, as a sparse table from a file does.
+
+**Cost.** Near the limit, a copy can be refused that would just have fitted, since its source's parts may hold a row more than once. A user who is past the limit cannot evaluate a checkpoint.
+
+**Test.** `test_first_values_are_held_to_the_stores_limit` in `tests/cluster/test_access_and_store_limits.py`, and the one after it.

@@ -9,6 +9,7 @@ import ssl
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -98,13 +99,26 @@ def test_first_values_are_held_to_the_stores_limit(cluster, way):
         session.save(keep="night")
         session.share(["bob"])
     cluster.allow(user="bob", limits={"store_bytes": 3 * values.nbytes // 2})
-    make("bob-0")
-    time.sleep(RECOUNT_SECONDS)
-    with pytest.raises(sw.LimitExceeded, match="store_bytes"):
-        make("bob-1")
-    eventually(
-        lambda: sum(folders.files(cluster.store, "workspaces/bob*/**/*").values()) < 1.5 * values.nbytes
-    )
+    cluster.credentials_of("bob")
+    with ThreadPoolExecutor(4) as pool:
+        errors = list(pool.map(lambda index: error_of(lambda: make(f"bob-{index}")), range(4)))
+    errors.append(error_of(lambda: make("bob-last")))
+    assert errors.count(None) == 1, errors
+    assert {it.limit for it in errors if it} == {"store_bytes"}
+    assert sum(folders.files(cluster.store, "workspaces/bob*/**/*").values()) < 1.5 * values.nbytes
+
+
+def test_a_copy_takes_no_room_for_rows_that_its_source_never_stored(cluster):
+    shape = (100_000, 64)
+    with cluster.session("prod") as session:
+        table = sw.Graph().variable("w", shape, init=sw.init.normal())
+        session.compile(updates=table.scatter_add([3], np.ones((1, 64), "float32"))).run()
+        session.save()
+        trained = session.read("w", [3, 4])
+    cluster.allow(user=USER, limits={"store_bytes": 1 << 20})
+    with cluster.session("next") as session:
+        table = sw.Graph().variable("w", shape, init=sw.init.from_checkpoint("prod"))
+        np.testing.assert_array_equal(session.read(table, [3, 4]), trained)
 
 
 def test_a_user_past_the_stores_limit_can_save_after_releasing_checkpoints(cluster):

@@ -57,7 +57,6 @@ impl Plans {
         }
         let declarations: Vec<_> = declarations.into_iter().collect::<Result<_, _>>()?;
         cx.check_quota(self.id, &declarations).map_err(|error| Wait::Hopeless(Error::Placement(error)))?;
-        check_first_values(cx, self.id, variables, &declarations).map_err(Wait::Hopeless)?;
         Ok(declarations)
     }
 
@@ -177,24 +176,6 @@ fn fit(
                 .get(&task.id)
                 .is_none_or(|bytes| is_as_planned || task.used_bytes + bytes <= task.spec.memory_bytes)
         })
-}
-
-/// Checks that the owner has room in the store for these first values. One that is still to be copied has no known size, and
-/// needs only an owner who is within the limit. An upload counts already.
-fn check_first_values(
-    cx: &Context,
-    id: WorkspaceId,
-    declared: &[Variable],
-    new: &[Declaration],
-) -> Result<(), Error> {
-    let uploads: BTreeSet<_> =
-        declared.iter().filter(|it| it.upload().is_some()).map(|it| &it.name).collect();
-    let stored = new.iter().filter(|it| !uploads.contains(&it.variable.name));
-    let sizes = stored.filter_map(|it| match &it.first_value {
-        Some(parts) => Some(parts.iter().map(|part| part.bytes).sum()),
-        None => it.variable.import().map(|_| 0),
-    });
-    sizes.reduce(u64::saturating_add).map_or(Ok(()), |bytes| Ok(cx.check_store_bytes(id, bytes)?))
 }
 
 fn check_new_variables<'a>(

@@ -61,7 +61,7 @@ impl Workspace {
             queued_steps,
             queued_bytes: queued_bytes + cx.parcels.uncollected_in(self.id) as u64,
             snapshots: self.snapshots.count() as u64,
-            store_bytes: self.store_bytes.bytes,
+            store_bytes: self.store_bytes.bytes + self.plans.first_values().claimed_bytes(),
             spare_store_bytes: self.store_bytes.spare_bytes,
             named_bytes: self.store_bytes.named_bytes,
             store_chores: at_store.len() as u64,

@@ -24,6 +24,7 @@ use stepwise_protocol::keeps::Provenance;
 use stepwise_protocol::{ChoreId, Part, WorkspaceId};
 
 use super::sources::find_saved;
+use super::store_room::StoreRoom;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::durability::STORE_RETRY;
@@ -94,6 +95,7 @@ struct Job {
     users: BTreeSet<Option<String>>,
     /// The size of all their rows.
     bytes: u64,
+    room: StoreRoom,
     /// How many of them are done.
     done: usize,
     /// Each of the others is running, or is listed in one of these. So no look at the copy goes through them all.
@@ -171,6 +173,9 @@ impl Imports {
         let Some(job) = self.jobs.get_mut(&step) else { return Ok(()) };
         job.wanted_at = cx.now;
         job.check_access(cx);
+        if let Err(exceeded) = job.room.claim(cx, workspace) {
+            job.failure.get_or_insert((exceeded.into(), cx.now));
+        }
         if let Some(why) = job.trouble.as_ref().filter(|_| cx.now - job.progress_at >= cx.settings.patience) {
             let error = Error::Unavailable(format!("a first value could not be copied: {why}"));
             job.failure.get_or_insert((error, cx.now));
@@ -229,6 +234,10 @@ impl Imports {
         self.unfinished().map(|job| job.ranges.len()).sum()
     }
 
+    pub fn claimed_bytes(&self) -> u64 {
+        self.jobs.values().map(|job| job.room.claimed()).sum()
+    }
+
     fn unfinished(&self) -> impl Iterator<Item = &Job> {
         self.jobs.values().filter(|job| job.failure.is_none() && !job.is_done())
     }
@@ -255,6 +264,7 @@ impl Imports {
         };
         let failure = match outcome {
             Ok(ChoreOutput::Imported { parts, stamp }) => {
+                job.room.note_written(&parts);
                 job.ranges[index].parts = Some(parts);
                 job.done += 1;
                 (!job.note_stamp(index, stamp))
@@ -367,6 +377,7 @@ impl Job {
             sources,
             users,
             bytes: 0,
+            room: StoreRoom::default(),
             done: 0,
             queued,
             resting,
@@ -443,6 +454,8 @@ impl Job {
                 add_range(task, run.to, run.from, from);
             }
         }
+        let rows_bytes = self.ranges[first..].iter().map(RangeCopy::bytes).fold(0, u64::saturating_add);
+        self.room.expect(variable, init, saved.map(|(_, it)| it), rows_bytes);
         let provenance = match (source, saved) {
             (ImportSource::Checkpoint { checkpoint, .. }, Some((metadata, _))) => Provenance::Checkpoint {
                 workspace: metadata.name.to_string(),

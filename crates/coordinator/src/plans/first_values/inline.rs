@@ -1,6 +1,7 @@
 //! Puts the large arrays that a graph carries in the store, so that the log stays small and each shard fetches only its rows.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use stepwise_graph::Variable;
@@ -62,6 +63,10 @@ impl InlineValues {
         self.values.values().filter(|writing| writing.next_path.is_some()).map(|writing| writing.bytes).sum()
     }
 
+    pub fn claimed_bytes(&self) -> u64 {
+        self.values.values().map(|writing| writing.bytes).sum()
+    }
+
     /// What a variable may yet be created from.
     pub fn paths(&self) -> impl Iterator<Item = &String> {
         self.values
@@ -103,11 +108,14 @@ impl InlineValues {
         variable: &Variable,
         value: &Tensor,
     ) -> Result<Vec<Part>, Wait> {
-        let writing = self
-            .values
-            .entry(key)
-            .or_insert_with(|| Writing { name: variable.name.clone(), ..Writing::default() });
-        writing.bytes = value.bytes().len() as u64;
+        let writing = match self.values.entry(key) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let bytes = value.bytes().len() as u64;
+                cx.claim_store_bytes(workspace, bytes).map_err(|error| Wait::Hopeless(error.into()))?;
+                entry.insert(Writing { name: variable.name.clone(), bytes, ..Writing::default() })
+            }
+        };
         let start = writing.parts.last().map_or(0, |part| part.span.end);
         if start >= value.rows() {
             return Ok(writing.parts.clone());

@@ -11,6 +11,7 @@ mod inline;
 mod occupancy;
 mod rewrites;
 mod sources;
+mod store_room;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -222,6 +223,11 @@ impl FirstValues {
         [self.inline.bytes_under_way(), self.uploads.bytes_under_way(), self.imports.bytes_under_way()]
             .into_iter()
             .fold(0, u64::saturating_add)
+    }
+
+    /// The room in the store that has been taken for variables that do not exist yet. Uploads have their own account.
+    pub fn claimed_bytes(&self) -> u64 {
+        self.inline.claimed_bytes() + self.imports.claimed_bytes()
     }
 
     /// How many shards' rows are being copied.

@@ -107,6 +107,14 @@ impl Context {
         Limit::StoreBytes.check(wanted, self.limit_in(id, Limit::StoreBytes))
     }
 
+    /// Takes room in the store for a first value, before it is written. From the next tick on, the workspace counts it itself.
+    pub fn claim_store_bytes(&mut self, id: WorkspaceId, more: u64) -> Result<(), Exceeded> {
+        self.check_store_bytes(id, more)?;
+        let key = (self.tenant_id(id), id);
+        self.tenants.usage.entry(key).or_default().store_bytes += more;
+        Ok(())
+    }
+
     /// What a workspace may keep in the store, beside its owner's uploads and what the other workspaces must keep.
     pub fn store_room(&self, id: WorkspaceId) -> u64 {
         let uploads = self.states_beside(id).flat_map(|state| state.uploads.values()).map(|it| it.bytes);
