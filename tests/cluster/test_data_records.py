@@ -478,3 +478,30 @@ def test_nor_in_an_evaluation(tmp_path, name, is_warm):
         assert score([1, 2], **({} if name == "train" or is_warm else {"ids": "integer"})) == 1
         with pytest.raises(sw.InvalidRequest, match="column 'user' holds"):
             score(["1", "2"])
+
+
+def test_a_checkpoint_is_evaluated_by_its_own_record_of_columns(tmp_path):
+    def model(users):
+        write(path := tmp_path / f"{uuid.uuid4()}.parquet", {"user": users, "label": [0, 1]})
+        columns = {"user": sw.data.hashed(99), "label": "float32"}
+        batch = (data := sw.data.parquet(g := sw.Graph(), "logs", path, columns, 2)).batch()
+        return data, {"logits": g.variable("bias", 99)[batch["user"]], "labels": batch["label"]}
+
+    def train(users):
+        data, fetch = model(users)
+        loss = sw.nn.sigmoid_cross_entropy(fetch["logits"], fetch["labels"]).mean()
+        sw.fit(session.compile(updates=sw.optim.SGD(1).minimize(loss)), data)
+
+    def score(users):
+        data, fetch = model(users)
+        return sw.evaluate(session.compile(fetch), data, [sw.metrics.AUC()], checkpoint="integers")["auc"]
+
+    with sw.serial("model") as session:
+        train([1, 2])
+        session.save(keep="integers")
+        for variable in session.variables():
+            session.drop(variable.name)
+        train(["1", "2"])
+        with pytest.raises(sw.InvalidRequest, match=r"column 'user' holds .* in the files before"):
+            score(["1", "2"])
+        assert score([1, 2]) == 1

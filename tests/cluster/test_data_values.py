@@ -119,6 +119,16 @@ def test_a_cache_may_link_equal_files_of_two_partitions_to_one(tmp_path):
     assert read(tmp_path / "logs", name="day") == [1, 2]
 
 
+def test_a_partition_that_a_link_hides_does_not_take_its_default(tmp_path):
+    write(tmp_path / "day=5/a.parquet", {"x": [1]})
+    (tmp_path / "latest").symlink_to("day=5")
+    optional = sw.data.column("int64", default=0, optional=True)
+    with refused("a link hides its partition"):
+        read(tmp_path / "latest", optional, "day")
+    assert read(tmp_path / "latest", optional, "hour") == [0]
+    assert read(tmp_path, optional, "day") == [5]
+
+
 def test_a_column_of_only_nulls_may_have_any_type(tmp_path):
     nulls = pa.array([None], "int32")
     assert read(days(tmp_path, ["a"], nulls), sw.data.hashed(1, default=5)) == [0, 5]

@@ -101,7 +101,6 @@ def evaluate(
     if in_flight < 1:
         raise ValueError(f"in_flight must be at least 1, not {in_flight}")
     scoring = _Scoring(step, batches, metrics, in_flight, progress, patience)
-    scoring.check_columns()
     fetched = scoring.run_in_place() if checkpoint is None else None
     if fetched is None:
         if checkpoint is None and isinstance(batches, Iterator):
@@ -150,13 +149,15 @@ class _Scoring:
                 "model, and give the dataset that it reads as the batches",
             )
 
-    def check_columns(self) -> None:
+    def _check_columns(self, holder: Session) -> None:
+        """Against the record that lies with the weights."""
         if isinstance(self._batches, Dataset):
-            self._patiently(functools.partial(self._batches._check_suits_model, self._step.session))
+            self._batches._check_suits_model(holder)
 
     def run_in_place(self) -> Fetched | None:
         """None if the weights may have changed meanwhile. A rollback can do that without taking a number."""
         session = self._step.session
+        self._patiently(lambda: self._check_columns(session))
         rollbacks, ids = len(self._patiently(session.losses)), self._identify()
         if not isinstance(self._batches, Dataset | Sequence | Iterator) and not self._is_only_indexed():
             self._again = replay.Replay(self._batches)
@@ -186,6 +187,7 @@ class _Scoring:
         with self._patiently(lambda: session._open_other(name)) as fork:
             try:
                 checkpoint = self._patiently(lambda: self._fill(fork, wanted), fork)
+                self._patiently(lambda: self._check_columns(fork), fork)
                 return checkpoint, self._run(self._patiently(lambda: self._compile(fork), fork))
             finally:
                 # An attempt that was not confirmed may have dropped it.
