@@ -289,6 +289,8 @@ class Start:
 
     def _begin_datasets(self, history: list[Commit]) -> None:
         """Restarts the datasets that have new files. Earlier loops' keys say where their files were."""
+        # A loss may have put these off, and a pass is planned only for a step that has passed them.
+        self._step._plain.check(self._session)
         prefixes = {key.removesuffix(SKIPPED).rpartition("/")[0] for _, key in history}
         seen = {location for prefix in prefixes for location in re.findall(r"@([0-9a-f]{12})", prefix)}
         for dataset in self._step._datasets():

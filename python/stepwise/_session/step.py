@@ -83,6 +83,8 @@ class Variant:
         self.updated = frozenset(built.native.updated_variables())
         datasets = built.graph._datasets if built.graph else []
         self._moved = [data.name for data in datasets if data.position.name in self.updated]
+        for data in datasets:
+            data._note_step(built)
         pinned = sources.pinned(session, built)
         kinds.refuse_other_kinds(session, pinned)
         self.handle, self.explanation = session._compile(origins.carry(session, pinned), placer)

@@ -7,6 +7,7 @@ import fnmatch
 import re
 import secrets
 import warnings
+import weakref
 from collections.abc import Callable, Collection, Iterable
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
@@ -86,6 +87,7 @@ class Dataset:
         self._lanes: int | None = None
         self._first_pages: list[Variable] = []
         self._model = heritage.Model(set(), set())
+        self._vouched = weakref.WeakKeyDictionary["Session", list[int]]()
         self.rows: int = sum(file.rows for file in survey.files)
         """The examples in all the files."""
         self.steps_per_epoch = self._batches_in(self.rows)
@@ -158,10 +160,11 @@ class Dataset:
             if not (matched := [pattern] if pattern in names else fnmatch.filter(names, pattern)):
                 raise self._error(f"{pattern!r} matches none of its files, whose names are like {names[0]!r}")
             read.update(matched)
+        vouched = [at for at, it in enumerate(names) if it in read]
         with session._budget():
-            self._begin(
-                session, f"{session.run}/", False, None, [at for at, it in enumerate(names) if it in read]
-            )
+            self._begin(session, f"{session.run}/", False, None, vouched)
+        if self._options.only_new:
+            self._vouched[session] = vouched
 
     def _check_is_read(self) -> None:
         if self._batch is None:
@@ -318,13 +321,29 @@ class Dataset:
         with self._graph.place(near=self.position):
             return self._graph.variable(name, length, "int64", init, trainable=False)._used_as("State")
 
-    def _create_ledger(self, session: Session, built: BuiltStep, _answer: object) -> None:
-        """No step reads the ledger, but it must be made with the position, to say which files that is in."""
-        if self._batch is not None and f"{self.name}/order" in built.native.read_variables():
-            session.compile(self._first_pages)
-            weights = {it for it, _ in built.native.outline()[0] if self._graph.variables[it].trainable}
+    def _is_read_by(self, built: BuiltStep) -> bool:
+        return self._batch is not None and f"{self.name}/order" in built.native.read_variables()
+
+    def _weights_of(self, built: BuiltStep) -> set[str]:
+        return {it for it, _ in built.native.outline()[0] if self._graph.variables[it].trainable}
+
+    def _note_step(self, built: BuiltStep) -> None:
+        """Learns which weights read it. That needs no session, so no fault can put it off."""
+        if self._is_read_by(built):
+            weights = self._weights_of(built)
             trained = weights.intersection(built.native.updated_variables())
             self._model = heritage.Model(self._model.used | weights, self._model.trained | trained)
+
+    def _create_ledger(self, session: Session, built: BuiltStep, _answer: object) -> None:
+        """No step reads the ledger, but it must be made with the position, to say which files that is in."""
+        if not self._is_read_by(built):
+            return
+        session.compile(self._first_pages)
+        # Weights may have come since `resume`, with a record of their own. What it said is meant for them.
+        if session in self._vouched and self._weights_of(built):
+            if self._heritage(session, self._state(session)).token:
+                self._begin(session, f"{session.run}/", False, None, self._vouched[session])
+            del self._vouched[session]
 
     def _heritage(self, session: Session, own: State) -> heritage.Heritage:
         return heritage.review(session, self.name, own, self._model)
@@ -351,7 +370,10 @@ class Dataset:
         return max(0, steps - int(session.read(self.position)))
 
     def _is_old(self, session: Session) -> bool:
-        return passes.is_old(self._last_pass(session))
+        """It may be asked before `batch` has declared the variable."""
+        order = f"{self.name}/order"
+        is_held = any(it.name == order for it in session.variables())
+        return is_held and passes.is_old(Pass(*session.read(order).tolist()))
 
     def _last_pass(self, session: Session) -> Pass:
         return Pass(*session.read(self._graph.variables[f"{self.name}/order"]).tolist())

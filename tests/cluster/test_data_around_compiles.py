@@ -1,0 +1,67 @@
+"""A pass is planned alike, whatever came before or into the compile of its step."""
+
+import numpy as np
+import pytest
+from test_data_columns import write
+from waiting import eventually
+
+import stepwise as sw
+
+ROWS = 20
+
+
+def model(folder, init=None, name="logs"):
+    g = sw.Graph(init=init)
+    times, users = g.variable("times", 3 * ROWS), sw.nn.Embedding(g, "users", 50, 1)
+    columns = {"id": "int64", "user": sw.data.hashed(50)}
+    batch = (data := sw.data.parquet(g, name, folder, columns, 10, only_new=True)).batch()
+    return sw.optim.SGD(1).minimize(users(batch["user"]).sum() - times[batch["id"]].sum()), data
+
+
+def add(folder, *days):
+    for day in days:
+        ids = np.arange(ROWS) + ROWS * day
+        write(folder / f"{day}.parquet", {"id": ids, "user": ids})
+    return folder
+
+
+def train(session, update, data):
+    sw.fit(session.compile(updates=update), data)
+    return session.read("times").reshape(3, ROWS).mean(1).tolist()
+
+
+def test_a_warm_start_that_is_run_again_after_a_loss_still_passes_over_its_sources_files(tmp_path):
+    def crash(*_):
+        raise KeyboardInterrupt
+
+    logs, options = tmp_path / "logs", {"data": tmp_path / "cluster", "read_roots": tmp_path}
+    with sw.local(1, 1, **options) as cluster:
+        train(cluster.session("monday"), *model(add(logs, 0)))
+        update, data = model(add(logs, 1), sw.init.warm("monday"))
+        with pytest.raises(KeyboardInterrupt):
+            sw.fit(cluster.session("tuesday", "night").compile(updates=update), data, on_result=crash)
+        cluster.restart(next(it.machine for it in cluster.nodes() if it.name == "parameter-0"))
+        session = cluster.session("tuesday", "night")
+        eventually(session.losses)
+        assert train(session, *model(logs, sw.init.warm("monday"))) == [1, 1, 0]
+
+
+@pytest.mark.parametrize("name", ["logs", "renamed"])
+def test_files_may_be_called_read_before_a_warm_start_is_compiled(tmp_path, name):
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        train(monday, *model(add(tmp_path, 0)))
+        update, data = model(add(tmp_path, 1, 2), sw.init.warm("monday"), name)
+        data.resume(tuesday, already_read=["0.parquet", "1.parquet"])
+        assert train(tuesday, update, data) == [1, 0, 1]
+
+
+def test_a_feature_may_be_added_beside_a_dataset_that_nothing_reads_yet(tmp_path):
+    def night(session, table):
+        g, columns = sw.Graph(), {"user": sw.data.hashed(50, reserve=1)}
+        held_out, logs = (sw.data.parquet(g, it, tmp_path, columns, 10) for it in ("held out", "logs"))
+        users = sw.nn.Embedding(g, table, 50, 1)
+        return [session.compile(users(it.batch()["user"])).run().value.shape for it in (logs, held_out)]
+
+    add(tmp_path, 0)
+    with sw.serial() as session:
+        assert night(session, "users") == night(session, "new") == [(10, 1)] * 2
