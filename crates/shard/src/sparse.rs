@@ -248,7 +248,7 @@ mod tests {
     }
 
     /// All that a shard says of a version.
-    fn answers(shard: &Shard, version: Version) -> Option<impl PartialEq + std::fmt::Debug> {
+    fn answers(shard: &Shard, version: Version) -> Option<impl PartialEq + std::fmt::Debug + use<>> {
         let (mut range, mut listed) = (vec![0; 12 * 12], vec![0; 2 * 12]);
         shard.copy_range(version, 13..25, &mut range)?;
         shard.copy_listed(version, &[10, 29], &mut listed)?;
@@ -280,13 +280,18 @@ mod tests {
                     prop_assert_eq!(answers(&pair[0], old), answers(&pair[1], old));
                 }
             }
-            // A version that has gone to disk is loaded instead.
-            if evicts {
-                return Ok(());
+            let pinned = answers(&pair[0], version(pin));
+            for shard in &mut pair {
+                // A version that has gone to disk is loaded instead, and the two kinds evict at different times.
+                let is_on_disk = shard.snapshots.iter().any(|it| {
+                    it.version == version(pin) && it.whole.as_ref().is_some_and(Tensor::is_spilled)
+                });
+                prop_assert!(evicts || !is_on_disk);
+                let restored = shard.restore(version(pin), version(99));
+                prop_assert_eq!(restored, pinned.is_some() && !is_on_disk);
+                prop_assert_eq!(&answers(shard, version(if restored { 99 } else { pin })), &pinned);
+                prop_assert_eq!(answers(shard, version(99)).is_some(), restored);
             }
-            let restored = pair.each_mut().map(|it| it.restore(version(pin), version(99)));
-            prop_assert_eq!(restored[0], restored[1]);
-            prop_assert_eq!(answers(&pair[0], version(99)), answers(&pair[1], version(99)));
         }
     }
 }
