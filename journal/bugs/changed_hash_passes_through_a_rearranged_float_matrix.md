@@ -1,9 +1,13 @@
 # A changed hash passes through a rearranged float matrix
 
-**Still open.** (wrong answer) If hashed ids are computed with as floats, or are stacked as floats and then flattened or taken whole, a changed count gives them other rows with no error. Pick the columns before that, or keep ids as integers.
-
 **Found by** the test pass on the last fixes, at `e64a14ec`. `dd8ab6c7` has it for every float matrix.
 
-**Partly fixed.** Positions are now followed on every axis, through transposes, strides and slices of rows, which were the cases that it showed. What is left is a reshape that merges the columns' axis, a matrix of which no columns are picked, and arithmetic on the floats. To hold the table to every column there would refuse the growth of any other table of that matrix, which `dd8ab6c7` allows. A matrix that was stacked as integers is held so.
+**How it showed.** If hashed ids were computed with as floats, or were stacked as floats and then flattened or taken whole, a changed count gave them other rows with no error.
+
+**Cause.** Floats were followed only through operations whose positions were known.
+
+**Fix.** Floats are followed as integers are. Where positions are lost, the table is held to every column. [The design](../following-ids-to-their-hashes.md) says why positions are still followed.
+
+**Cost.** In that case, the growth of another table of the matrix is refused until `NAME/hashed` is dropped.
 
 **Test.** `tests/cluster/test_chained_hashes.py`.

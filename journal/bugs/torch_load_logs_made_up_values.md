@@ -14,7 +14,7 @@ A thread that the module's own code starts in such a call does not run, and join
 every start would refuse a module that saves in the background, and would leave a library without its worker. So a thread that a library starts does run. So does one that polls, or that has a queue, a lock or an object
 that threads share. Those are not put back after the call, so a logger would go on counting on a flusher that never ran, and lose every real line.
 
-**Test.** `tests/with_torch/test_made_up_calls.py`.
+**Test.** `tests/with_torch/test_logging.py`, which has replaced `test_made_up_calls.py`.
 
 **Cost.** One search of the heap for open files, and one more trace for each function that is skipped. A counting module that queries a database directly is refused, as is one that
 needs a result from a thread that it starts.

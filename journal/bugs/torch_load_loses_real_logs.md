@@ -11,6 +11,6 @@ and disabled logging for the whole process. A memoized function kept the null de
 only in the thread that traces. A memoized function of the module's forgets each result that is or wraps the null device, and keeps its other files, which opening again
 might empty. An object that threads share loses such a file too, and a logging handler that was given one opens its own file when it is next used.
 
-**Test.** `tests/with_torch/test_made_up_calls.py`, from `test_what_a_file_has_not_yet_flushed_is_kept` to `test_another_thread_still_logs`.
+**Test.** `tests/with_torch/test_logging.py`. It replaced `test_made_up_calls.py` when [the four rules](../tracing-pytorchs-own-path.md) ended made-up calls, and with them the guards on files.
 
 **Cost.** Open files are flushed early. A critical message from a traced call is dropped, as the others were.

@@ -23,6 +23,6 @@ be shown to be: a shortcut that depends on values, an `autograd.Function`, or a 
 no trace can show that path to a step. Without real values, gradients are not compared, nor is a module that is too large to run or that rejects the made-up inputs.
 
 **Test.** `test_a_module_that_asks_whether_it_is_traced_trains_on_pytorchs_branch` and `test_a_parameters_gradient_may_be_logged_but_not_used`, in
-`tests/with_torch/test_questions.py`, and `tests/with_torch/test_trial.py`. For what is open, `test_one_that_then_differs_only_on_other_values_is_right_or_refused`.
+`tests/with_torch/test_questions.py`, and `test_trial.py`, which `tests/with_torch/test_untraced_run.py` has replaced. For what is open, `test_one_that_then_differs_only_on_other_values_is_right_or_refused`.
 
 **In the end.** It is gone with [the four rules](../tracing-pytorchs-own-path.md). `is_fake` is false, and any other way to find out shows as another call in the untraced run, whatever the values. See `tests/with_torch/test_untraced_run.py`.

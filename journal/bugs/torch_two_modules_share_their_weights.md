@@ -6,6 +6,10 @@
 
 **Cause.** A variable is known by its name alone.
 
-**Fix.** Once another module's tensor has taken a variable, a call of the earlier module is refused, and so is a step with calls of both. The load itself is not, since a notebook's cell that is run again does the same. Two modules that are each loaded and then called in turn, for separate steps, look just like that cell, and still share. The first program expects a refusal at `load`, so it now stops with this later one.
+**Fix.** `load` refuses a module that would take a variable of another module in that graph. `sw.onnx.load` had the same mistake, and refuses a name that another model has with other values.
 
-**Test.** `tests/with_torch/test_later_calls.py`, and `tests/torch_programs/test_namesakes.py` without PyTorch.
+Our first fix refused only a later use of the earlier module, to spare a notebook's cell that is run again. Two modules that were each loaded and called in turn look just like that cell, and still shared. The cell was no better off: its new module got the old one's weights. So it is refused too, and told to make a new graph. That removed the tracking of calls.
+
+**Cost.** That cell needs `g = sw.Graph()` in it. The same module may still be loaded again.
+
+**Test.** `tests/with_torch/test_later_calls.py`, `tests/torch_programs/test_namesakes.py` without PyTorch, and `tests/onnx_models/test_onnx_corners.py`.

@@ -10,6 +10,7 @@ from stepwise._ops import elementwise as each
 from stepwise._ops.base import Like, promoted, pure, tensor
 from stepwise._ops.elementwise import relu, sigmoid, softplus, tanh
 from stepwise._ops.indexing import one_hot, take_along_axis
+from stepwise._ops.layout import size
 from stepwise._ops.reductions import logsumexp
 from stepwise.keyed import KeyCounts, KeyedEmbedding, key_slots
 from stepwise.layers import (
@@ -109,7 +110,7 @@ def softmax_cross_entropy(logits: Like, labels: Like, axis: int = -1) -> Tensor:
     logits, labels = tensor(logits, "softmax_cross_entropy"), tensor(labels, "softmax_cross_entropy")
     if labels.dtype.kind == "i" and labels.ndim == logits.ndim - 1:
         return sparse_softmax_cross_entropy(logits, labels, axis)
-    logits, labels = _pair("softmax_cross_entropy", logits, labels)
+    logits, labels = _strict_pair("softmax_cross_entropy", logits, labels)
     # A class that is masked out with a logit of minus infinity must not give 0 times that.
     logs = log_softmax(logits, axis)
     return -(labels * each.where((labels == 0) & each.isinf(logs), 0, logs)).sum(axis)
@@ -128,7 +129,7 @@ def sparse_softmax_cross_entropy(logits: Like, labels: Like, axis: int = -1) -> 
 
 def squared_error(predictions: Like, targets: Like) -> Tensor:
     """The square of each difference."""
-    return each.square(each.subtract(*_pair("squared_error", predictions, targets)))
+    return each.square(each.subtract(*_strict_pair("squared_error", predictions, targets)))
 
 
 def mean_squared_error(predictions: Like, targets: Like) -> Tensor:
@@ -138,7 +139,7 @@ def mean_squared_error(predictions: Like, targets: Like) -> Tensor:
 
 def huber(predictions: Like, targets: Like, delta: float = 1.0) -> Tensor:
     """Half the square of each difference up to `delta`, and growing in a straight line from there."""
-    difference = each.subtract(*_pair("huber", predictions, targets))
+    difference = each.subtract(*_strict_pair("huber", predictions, targets))
     is_far = abs(difference) > delta
     # If `delta` were added to a near one's gradient and taken off again, its digits would go too.
     within = each.where(is_far, delta, difference)
@@ -152,6 +153,16 @@ def _pair(loss: str, predictions: Like, targets: Like) -> tuple[Tensor, Tensor]:
     if predictions.ndim != targets.ndim or any(None not in (a, b) and a != b for a, b in lengths):
         raise graph_error(loss, f"shapes {predictions.shape} and {targets.shape} differ")
     return predictions, targets.astype(predictions.dtype)
+
+
+def _strict_pair(loss: str, predictions: Like, targets: Like) -> tuple[Tensor, Tensor]:
+    """For a loss whose operations would broadcast a length that turns out to be 1 when the step runs."""
+    predictions, targets = _pair(loss, predictions, targets)
+    for axis, lengths in enumerate(zip(predictions.shape, targets.shape, strict=True)):
+        if None in lengths:
+            message = f"{loss}: the predictions and the targets differ in the length of axis {axis}"
+            targets = each.check(size(predictions, axis) == size(targets, axis), message, targets)
+    return predictions, targets
 
 
 explain_foreign_keywords(globals())

@@ -1,9 +1,9 @@
 """Every hash on the way from a column to a table's rows is held as it was, and no right change is refused."""
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
@@ -28,11 +28,32 @@ def cross(count):
     return lambda a, b: sw.hash(a * 100 + b) % count
 
 
+def floats(*columns):
+    return sw.stack([it.astype("float32") for it in columns], axis=1)
+
+
 CHANGES = {
     "remainder": [(2**31, lambda a, _: a % 1000), (2**31, lambda a, _: a % 997)],
     "count": [(2**31, lambda a, _: a % 1000), (2**31 - 1, lambda a, _: a % 1000)],
     "a remainder is added": [(1000, lambda a, _: a), (2**20, lambda a, _: a % 1000)],
     "cross": [(100, cross(1000)), (200, cross(1000))],
+    "mask": [(9, lambda a, _, n=n: sw.hash(a) & n) for n in (511, 255)],
+    "mask of a column": [(2**31, lambda a, _, n=n: n & a) for n in (511, 255)],
+    "remainder of a column that fits": [(1000, lambda a, _, n=n: a % n) for n in (500, 499)],
+    "offset": [(100, lambda a, _, n=n: a + n) for n in (100, 200)],
+    "an offset is added": [(9, lambda a, _: sw.hash(a) % 999), (9, lambda a, _: 1 + sw.hash(a) % 999)],
+    "offsets trade places": [
+        (100, lambda a, b: sw.concatenate([a, b + 100])),
+        (100, lambda a, b: sw.concatenate([a + 100, b])),
+    ],
+    "a vector of offsets": [
+        (100, lambda a, b, n=n: sw.stack([a, b], 1) + np.array(n)) for n in ([0, 100], [100, 0])
+    ],
+    "flattened floats": [(n, lambda a, b: floats(a, b).ravel()[::2].astype("int64")) for n in (1000, 999)],
+    "whole floats": [(n, lambda a, b: floats(a, b).astype("int64")) for n in (1000, 999)],
+    "remainder of floats": [
+        (2**20, lambda a, b, n=n: (floats(a, b)[:, 0] % n).astype("int64")) for n in (1000, 999)
+    ],
     "a first remainder": [(9, lambda a, _, n=n: sw.hash(a) % n % 1000) for n in (4001, 4003)],
 }
 
@@ -54,15 +75,21 @@ def test_a_change_of_any_is_refused(path, name, is_warm):
 
 @pytest.mark.parametrize("is_warm", [False, True])
 @pytest.mark.parametrize(
-    ("reserve", "buckets", "ids"), [(0, 100, cross), (1, 2**31, lambda count: lambda a, _: 1 + a % count)]
+    ("reserve", "buckets", "ids"),
+    [
+        (0, 100, cross),
+        (1, 2**31, lambda count: lambda a, _: 1 + a % count),
+        (0, 100, lambda count: lambda a, _: sw.hash(a) & count - 1),
+        (0, 2**31, lambda count: lambda a, _: a & count - 1),
+    ],
 )
 def test_a_table_grows_behind_an_earlier_hash(path, reserve, buckets, ids, is_warm):
     with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
-        before = look_up(monday, path, "one", reserve + 1000, buckets, ids(1000))
+        before = look_up(monday, path, "one", reserve + 1024, buckets, ids(1024))
         monday.save() if is_warm else monday.grow("table", 2)
         init = sw.init.warm("monday", moved={"table": "repeat"}) if is_warm else None
         assert (
-            look_up(tuesday if is_warm else monday, path, "two", reserve + 2000, buckets, ids(2000), init)
+            look_up(tuesday if is_warm else monday, path, "two", reserve + 2048, buckets, ids(2048), init)
             == before
         )
 
@@ -93,6 +120,8 @@ def test_a_variable_that_is_only_named_after_a_dataset_starts_warm(path):
         lambda x: x[:, -2:-1][:, 0],
         lambda x: x[:, 1:][:, [0]].ravel(),
         lambda x: x.T[1],
+        lambda x: sw.where(x < 0, 0, x * 1)[:, 1],
+        lambda x: x.reshape(-1, 3, 1)[:, 1, 0],
         lambda x: x[:9][:, 1],
         lambda x: x[:, ::-1][:, 1::2].ravel(),
         lambda x: x[:, [1, 0, 2, 1]][:, [0, 3]].ravel(),
@@ -122,15 +151,19 @@ def test_a_record_that_lacks_what_came_through_floats_still_holds(path):
             look_up(session, path, "three", 1000, 999, both)
 
 
-@known_issue("changed_hash_passes_through_a_rearranged_float_matrix")
-def test_a_change_is_refused_behind_a_flattened_matrix_of_floats(path):
-    def ids(a, b):
-        return sw.stack([a.astype("float32"), b.astype("float32")], axis=1).ravel()[::2].astype("int64")
+def test_a_change_is_refused_behind_one_hot():
+    def multiply(session, count):
+        ids = sw.hash((g := sw.Graph()).input("ids", (None, 2), "int64")) % count
+        session.compile(sw.one_hot(ids, 16).sum(1) @ g.variable("table", (16, 2))).run({"ids": [[1, 2]]})
 
     with sw.serial() as session:
-        look_up(session, path, "one", 1000, 1000, ids)
-        try:
-            look_up(session, path, "two", 1000, 999, ids)
-        except sw.GraphError:
-            return
-    expect_fixed(False, "another count was accepted")
+        multiply(session, 16), multiply(session, 16)
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            multiply(session, 15)
+
+
+def test_a_feature_may_join_a_table_at_an_offset_of_its_own(path):
+    with sw.serial() as session:
+        before = look_up(session, path, "one", 1000, 100, lambda a, _: a + 7)
+        after = look_up(session, path, "two", 1000, 100, lambda a, b: sw.stack([a + 3, b + 500]) + 4)
+        assert after[0] == before

@@ -204,7 +204,10 @@ def test_weights_only_goes_by_roles_through_a_fork_a_growth_and_a_resharding(tmp
             saved = session.save()
         with cluster.session("trial", fork=("prod", saved.id)) as session:
             check(session, "forked")
-            session.grow("w", 2)
+            untrained = sw.Graph()
+            for name, shape in alike.items():
+                untrained.variable(name, shape, trainable=False)
+            session.grow(untrained.variable("w", (4, 2)), 2)
             session.reshard("w", 2)
             check(session, "grown")
 

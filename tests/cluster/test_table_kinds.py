@@ -64,11 +64,15 @@ def test_rows_do_not_start_warm_beside_other_keys(nights):
         train(session, True, sw.init.from_checkpoint(session.workspace))
 
 
-def test_a_restore_of_a_plain_table_leaves_it_no_index(nights):
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_a_restore_of_a_plain_table_leaves_it_no_index(nights, is_repeated):
     train(session := nights[0], False)
     session.save(keep="plain")
     session.drop("t")
     train(session, True)
+    if is_repeated:
+        # All that a client does before it is killed.
+        session.acknowledge(session._restore("plain", None))
     session.restore("plain")
     assert "t/keys" not in [it.name for it in session.variables()]
     train(session, False)
@@ -268,5 +272,9 @@ def test_a_weight_that_is_named_after_a_table_does_not_grow_with_it(nights, is_k
         nights[0].compile(updates=sw.optim.Adagrad().minimize(loss)).run(IDS)
         return table
 
-    nights[0].grow(train_both(16), 2)
+    table = train_both(16)
+    for alone in "t", sw.Graph().variable("t", (16, 2)):
+        with pytest.raises(sw.GraphError, match="a weight of its own"):
+            nights[0].grow(alone, 2)
+    nights[0].grow(table, 2)
     train_both(32)

@@ -106,3 +106,13 @@ def test_a_layer_that_has_been_frozen_can_be_made_again_to_share_it(session):
     loss = (sw.nn.Embedding(g, "words", 2, 1, init=1)([0]) + g.variable("w", ())).sum()
     session.compile(updates=sw.optim.SGD(1).minimize(loss)).run()
     assert session.read("words/weight").all()
+
+
+@pytest.mark.parametrize("loss", [sw.nn.squared_error, sw.nn.huber, sw.nn.softmax_cross_entropy])
+@pytest.mark.parametrize("shapes", [[(3, 2), (1, 2)], [(1, 2), (3, 2)], [(3, 2), (3, 1)]])
+def test_a_loss_does_not_broadcast_a_length_that_varies(session, loss, shapes):
+    g = sw.Graph()
+    step = session.compile(loss(*(g.input(name, (None, None)) for name in "xy")))
+    step.run(dict.fromkeys("xy", np.ones(shapes[0])))
+    with pytest.raises(sw.StepFailed, match="differ in the length"):
+        step.run(dict(zip("xy", map(np.ones, shapes), strict=True)))

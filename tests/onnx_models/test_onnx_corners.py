@@ -191,3 +191,15 @@ def test_a_float_that_a_subgraph_takes_for_a_length_stays_a_constant(session):
         f (float[1, 2] a) => (float[2] b) <float[1] n = {2}>
             { s = Cast<to = 7>(n)  b = Reshape(a, s) }>(x) }""")
     assert session.compile(sw.onnx.load(proto, sw.Graph())(sw.ones((1, 1, 2)))).run().value.shape == (1, 2)
+
+
+def test_two_models_do_not_share_weights_by_their_names(session):
+    one, two = (
+        model_of(f"g (float[1] x) => (float[1] y) <float[1] w = {{{it}}}> {{ y = Add(x, w) }}")
+        for it in (1, 2)
+    )
+    x = (g := sw.Graph()).constant([0.0])
+    sw.onnx.load(one, g), sw.onnx.load(one, g)
+    with pytest.raises(sw.GraphError, match="different prefixes"):
+        sw.onnx.load(two, g)
+    assert session.compile(sw.onnx.load(two, g, prefix="two.")(x)).run().value == [2]

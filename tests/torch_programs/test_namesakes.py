@@ -5,25 +5,23 @@ from types import SimpleNamespace
 import pytest
 
 import stepwise as sw
-from stepwise.torch._namesakes import Claims
+from stepwise.torch._namesakes import claim, refuse_taken
 
 
-def load(g, tensor, name="w"):
-    """The variable, the claims and the result of one call."""
+def load(g, tensor, name="w", module=None):
+    """The variable, and the result of one call."""
+    refuse_taken(g, module := module or object(), {name: tensor})
     variable = g.variable(name, ())
-    variable._original, result = tensor, variable + 1
-    calls = SimpleNamespace(spans=lambda: [range(result._node, result._node + 1)])
-    return variable, Claims(g, {variable: tensor}, calls), result
+    variable._original = tensor
+    claim(g, module, {variable: tensor})
+    return variable, variable + 1
 
 
 def test_two_modules_do_not_share_a_variable_by_its_name():
-    g, tensor = sw.Graph(), SimpleNamespace(requires_grad=True)
-    (_, first, users), (_, second, items) = load(g, SimpleNamespace(requires_grad=True)), load(g, tensor)
-    with sw.serial() as session:
-        session.compile(users), session.compile(items + load(g, tensor)[2]), second.check_call()
-        for mixed in first.check_call, lambda: session.compile(users + items):
-            with pytest.raises(sw.GraphError, match="different prefixes"):
-                mixed()
+    g, tensor, module = sw.Graph(), SimpleNamespace(requires_grad=True), object()
+    load(g, tensor, module=module), load(g, tensor)
+    with pytest.raises(sw.GraphError, match="different prefixes"):
+        load(g, SimpleNamespace(requires_grad=True))
 
 
 def test_a_variable_is_frozen_with_its_parameter_unless_that_is_for_another_load():
@@ -48,14 +46,14 @@ def test_a_parameter_that_two_modules_share_is_not_trained_apart():
     g, shared = sw.Graph(), SimpleNamespace(requires_grad=True)
     one, two, other = (g.variable(name, ()) for name in ("one", "two", "other"))
     for tensors in {one: shared}, {two: shared, other: object()}:
-        Claims(g, tensors, None)
+        claim(g, object(), tensors)
     sw.optim.SGD(1).minimize(one + other)
     with pytest.raises(sw.GraphError, match="trained apart"):
         sw.optim.SGD(1).minimize(two + other)
 
 
 def test_a_call_during_which_a_parameter_was_frozen_does_not_train_it():
-    variable, _, result = load(sw.Graph(), tensor := SimpleNamespace(requires_grad=False))
+    variable, result = load(sw.Graph(), tensor := SimpleNamespace(requires_grad=False))
     variable._note_use(result._node, result._node + 1)
     tensor.requires_grad = True
     sw.optim.SGD(1).minimize(variable * 2)

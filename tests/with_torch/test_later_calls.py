@@ -84,15 +84,20 @@ def test_a_call_without_gradients_passes_none(block):
     assert trained_by(sw.nn.mean_squared_error(student(IDS), targets)) == set(student.variables)
 
 
-@pytest.mark.filterwarnings("ignore:.*initializer")
-def test_two_modules_do_not_share_weights_by_their_names():
-    first = sw.torch.load(Ranker(), IDS, g := sw.Graph())
-    users = first(IDS)
-    items = sw.torch.load(module := Ranker(), IDS, g)(IDS)
-    run(users), run(items), run(items + sw.torch.load(module, IDS, g)(IDS))
-    for mixed in lambda: first(IDS), lambda: run(users + items):
-        with pytest.raises(sw.GraphError, match="different prefixes"):
-            mixed()
+@pytest.mark.parametrize("device", ["cpu", "meta"])
+def test_two_modules_do_not_share_weights_by_their_names(device):
+    with torch.device(device):
+        users, items = Ranker(), Ranker()
+    first = sw.torch.load(users, IDS, g := sw.Graph())
+    run(first(IDS))
+    with pytest.raises(sw.GraphError, match="different prefixes"):
+        sw.torch.load(items, IDS, g)
+    run(first(IDS) + sw.torch.load(items, IDS, g, prefix="items.")(IDS))
+
+
+def test_a_module_may_be_loaded_again():
+    module, g = Ranker(), sw.Graph()
+    assert not run(sw.torch.load(module, IDS, g)(IDS) - sw.torch.load(module, IDS, g)(IDS)).any()
 
 
 def test_a_layer_that_its_state_dict_renames_is_served():

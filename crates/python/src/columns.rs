@@ -7,12 +7,12 @@ use stepwise_graph::{Graph, Op, Pure, Value};
 use stepwise_tensor::{DType, kernels};
 
 /// A longer axis is not one of features.
-const MOST_COLUMNS: usize = 1 << 14;
+pub const MOST_COLUMNS: usize = 1 << 14;
 
 /// For some axes of a value, the only positions that matter.
 pub type Columns = BTreeMap<usize, BTreeSet<usize>>;
 
-/// What some columns of a value come from. Floats are followed only as far as ids can be told to be carried in them.
+/// What some columns of a value come from. Where positions cannot be told, that is all of an input's.
 pub fn sources(graph: &Graph, value: Value, columns: &Columns) -> Vec<(Value, Columns)> {
     let (node, is_integer) = (graph.node(value.node), graph.type_of(value).dtype.is_integer());
     let rank = |value: Value| graph.type_of(value).dims.len();
@@ -59,7 +59,7 @@ pub fn sources(graph: &Graph, value: Value, columns: &Columns) -> Vec<(Value, Co
             };
             node.inputs.iter().filter_map(overlap).collect()
         }
-        &Op::Pure(Pure::Concat(Concat { axis })) if is_integer || length(value, axis).is_none() => {
+        &Op::Pure(Pure::Concat(Concat { axis })) => {
             node.inputs.iter().map(|&it| (it, moved(&|at| (at != axis).then_some(at)))).collect()
         }
         Op::Pure(Pure::Transpose(Transpose { axes })) => vec![(first, moved(&|at| Some(axes[at])))],
@@ -74,9 +74,13 @@ pub fn sources(graph: &Graph, value: Value, columns: &Columns) -> Vec<(Value, Co
         }
         Op::Pure(Pure::Cast(_) | Pure::Identity(_) | Pure::StopGradient(_)) => vec![(first, columns.clone())],
         Op::Pure(Pure::Check(_)) => vec![(node.inputs[1], columns.clone())],
+        Op::Pure(Pure::Reshape(_)) => {
+            let lengths = node.inputs[1..].iter().filter(|_| is_integer).map(|&it| (it, Columns::new()));
+            [(first, before_reshape(graph, value, first, columns))].into_iter().chain(lengths).collect()
+        }
         op => {
-            let only_moves = matches!(op, Op::Split { .. } | Op::Pure(Pure::Reshape(_)));
-            let keeps_last = only_moves || matches!(op, Op::Pure(Pure::Unary(_) | Pure::Binary(_)));
+            let keeps_last =
+                matches!(op, Op::Split { .. } | Op::Pure(Pure::Unary(_) | Pure::Binary(_) | Pure::Select(_)));
             let with_columns = |&input: &Value| {
                 let last = |at: usize| {
                     let own = rank(input).checked_sub(1).filter(|_| keeps_last && at + 1 == rank(value))?;
@@ -84,28 +88,37 @@ pub fn sources(graph: &Graph, value: Value, columns: &Columns) -> Vec<(Value, Co
                 };
                 (input, moved(&last))
             };
-            let is_followed = |input: &&Value| match is_integer {
-                true => graph.type_of(**input).dtype.is_integer(),
-                false => only_moves && **input == first,
-            };
+            // An integer that is computed from floats, and not cast, is a position or a count.
+            let is_followed = |input: &&Value| !is_integer || graph.type_of(**input).dtype.is_integer();
             node.inputs.iter().filter(is_followed).map(with_columns).collect()
         }
     }
 }
 
-/// What a value is a cast or a rearrangement of, or else itself.
-pub fn before_moves(graph: &Graph, mut value: Value) -> Value {
-    use Pure::*;
-    while let Op::Split { .. }
-    | Op::Pure(
-        Cast(_) | Check(_) | ExpandDims(_) | Identity(_) | Reshape(_) | Slice(_) | Squeeze(_) | Transpose(_),
-    ) = graph.node(value.node).op
-    {
-        let inputs = &graph.node(value.node).inputs;
-        // A check has its condition first.
-        value = inputs[usize::from(matches!(graph.node(value.node).op, Op::Pure(Check(_))))];
-    }
-    value
+/// The columns that some come from, as far as the last axes of both shapes hold the same elements.
+fn before_reshape(graph: &Graph, after: Value, before: Value, columns: &Columns) -> Columns {
+    // From the last axis back: each with its stride and its length.
+    let axes = |value: Value| {
+        let dims = graph.type_of(value).dims.iter().enumerate().rev();
+        Vec::from_iter(dims.scan(1usize, |size, (axis, dim)| {
+            let (stride, length) = (*size, dim.known()?);
+            *size = stride.checked_mul(length).filter(|it| (1..=MOST_COLUMNS).contains(it))?;
+            Some((axis, stride, length))
+        }))
+    };
+    let (mut after, mut before) = (axes(after), axes(before));
+    let ends = |axes: &[(usize, usize, usize)]| BTreeSet::from_iter(axes.iter().map(|it| it.1 * it.2));
+    let size = ends(&after).intersection(&ends(&before)).last().copied().unwrap_or(0);
+    after.retain(|&(axis, stride, length)| stride * length <= size && columns.contains_key(&axis));
+    before.retain(|&(_, stride, length)| stride * length <= size && !after.is_empty());
+    let is_wanted = |at: &usize| {
+        after.iter().all(|(axis, stride, length)| columns[axis].contains(&(at / stride % length)))
+    };
+    let wanted = Vec::from_iter((0..size).filter(is_wanted));
+    before
+        .iter()
+        .map(|&(axis, stride, length)| (axis, wanted.iter().map(|at| at / stride % length).collect()))
+        .collect()
 }
 
 /// The positions that constant ids take on an axis of some length, perhaps for only some of those ids.

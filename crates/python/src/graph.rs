@@ -14,6 +14,7 @@ use stepwise_graph::{
 };
 
 use crate::convert::to_tensor;
+use crate::ids;
 
 mod exceptions {
     pyo3::import_exception!(stepwise.errors, GraphError);
@@ -25,8 +26,6 @@ pub(crate) fn graph_error(error: GraphError) -> PyErr {
     exceptions::GraphError::new_err((text, error.operation, error.origin.to_string(), error.message))
 }
 
-/// See `id_sources`.
-type Remainder = (i64, String, bool, i64);
 /// A node and one of its outputs.
 type PyValue = (u32, u16);
 /// Control edges, task names, the name of a task kind, and a node to be near.
@@ -164,75 +163,16 @@ impl PyGraph {
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
     }
 
-    /// Whether the ids of a variable's lookups are computed from a hash; for each `hash(x) % n` in that, and each bare `x % n`
-    /// of named values, the fixed `n`, the [`recipe`] of `x`, whether it is bare, and any number that is added to the result; and
-    /// all the integers that they come from. It looks behind a hash only if asked to.
-    #[pyo3(signature = (variable, names, through_hashes = false, through_floats = true))]
+    /// See [`ids::sources`].
+    #[pyo3(signature = (variable, names, through_hashes = false, indirectly = true))]
     fn id_sources(
         &self,
         variable: u32,
         names: BTreeMap<PyValue, String>,
         through_hashes: bool,
-        through_floats: bool,
-    ) -> (bool, BTreeSet<Remainder>, BTreeSet<PyValue>) {
-        let mut pending = Vec::from_iter(
-            row_ids(&self.graph, VariableRef(variable))
-                .into_iter()
-                .map(|ids| (ids, crate::columns::Columns::new())),
-        );
-        let (mut seen, mut has_hash, mut moduli) = (BTreeSet::new(), false, BTreeSet::new());
-        let (mut offsets, mut integers) = (BTreeMap::new(), BTreeSet::new());
-        let is_named = |op: &Op, name: &str| matches!(op, Op::Pure(pure) if pure.name() == name);
-        while let Some((value @ Value { node: id, output }, columns)) = pending.pop() {
-            let (node, dtype) = (self.graph.node(id), self.graph.type_of(value).dtype);
-            let is_followed = dtype.is_integer() || through_floats && dtype != stepwise_tensor::DType::Bool;
-            if !is_followed || !seen.insert(((id.0, output), columns.clone())) {
-                continue;
-            }
-            let sources = crate::columns::sources(&self.graph, value, &columns);
-            if !dtype.is_integer() {
-                pending.extend(sources);
-                continue;
-            }
-            integers.insert((id.0, output));
-            if is_named(&node.op, "add") {
-                for (term, other) in [(node.inputs[0], node.inputs[1]), (node.inputs[1], node.inputs[0])] {
-                    if let Op::Pure(Pure::Constant(number)) = &self.graph.node(other.node).op
-                        && let Ok(number) =
-                            stepwise_tensor::kernels::cast(number, stepwise_tensor::DType::I64)
-                        && let [number] = *number.values::<i64>()
-                    {
-                        offsets.insert(crate::columns::before_moves(&self.graph, term).node, number);
-                    }
-                }
-            }
-            if is_named(&node.op, "mod")
-                && let Op::Pure(Pure::Constant(modulus)) = &self.graph.node(node.inputs[1].node).op
-                && let Ok(modulus) = stepwise_tensor::kernels::cast(modulus, stepwise_tensor::DType::I64)
-            {
-                let is_bare = !is_named(&self.graph.node(node.inputs[0].node).op, "hash");
-                let (hashed, is_of_named) = recipe(&self.graph, node.inputs[0], &names);
-                // Of several sizes, most are other tables'.
-                if !is_bare || is_of_named && modulus.len() == 1 {
-                    moduli
-                        .extend(modulus.values::<i64>().iter().map(|&it| (id, it, hashed.clone(), is_bare)));
-                }
-            }
-            match &node.op {
-                op if is_named(op, "hash") => {
-                    has_hash = true;
-                    pending.extend(sources.into_iter().filter(|_| through_hashes));
-                }
-                Op::Pure(Pure::Dim { .. } | Pure::ReadBatch(_))
-                | Op::Lookup(_)
-                | Op::FindKeys(_)
-                | Op::AbsentKeys(_) => {}
-                _ => pending.extend(sources),
-            }
-        }
-        let with_offset =
-            |(id, count, of, is_bare)| (count, of, is_bare, offsets.get(&id).copied().unwrap_or(0));
-        (has_hash, moduli.into_iter().map(with_offset).collect(), integers)
+        indirectly: bool,
+    ) -> ids::Sources {
+        ids::sources(&self.graph, VariableRef(variable), &names, ids::Reach { through_hashes, indirectly })
     }
 
     /// See [`Graph::set_role`].
@@ -575,50 +515,4 @@ impl PyStep {
     fn operations(&self) -> Vec<(String, Option<u32>)> {
         self.step.graph.nodes().iter().map(|node| (node.op.name(&self.step.graph), node.replicas)).collect()
     }
-}
-
-/// The ids by which rows are taken from a variable, or from what is computed from it and has as many.
-fn row_ids(graph: &Graph, variable: VariableRef) -> Vec<Value> {
-    let rows = graph.variable(variable).shape.first().copied();
-    let (mut is_by_row, mut ids) = (Vec::<bool>::new(), Vec::new());
-    for node in graph.nodes() {
-        let mut inputs = node.inputs.iter().map(|input| is_by_row[input.node.index()]);
-        let (looked_up, follows) = match &node.op {
-            Op::Read(it) => (None, *it == variable),
-            Op::Lookup(it) => ((*it == variable).then_some(0), false),
-            Op::Pure(Pure::Gather(it)) if it.axis == 0 => ((inputs.next() == Some(true)).then_some(1), false),
-            // A product has the rows of its first factor alone.
-            Op::Pure(pure) if pure.name() == "matmul" || pure.is_fused() => {
-                (None, inputs.next() == Some(true))
-            }
-            _ => (None, inputs.any(|it| it)),
-        };
-        ids.extend(looked_up.map(|input| node.inputs[input]));
-        let length = node.outputs.first().and_then(|ty| ty.dims.first()?.known());
-        let has_its_axes =
-            node.outputs.first().is_some_and(|ty| ty.dims.len() == graph.variable(variable).shape.len());
-        is_by_row.push(follows && has_its_axes && length == rows);
-    }
-    ids
-}
-
-/// Spells out how a value is computed from named ones, in a way that does not depend on the rest of the graph, and says
-/// whether there are any.
-fn recipe(graph: &Graph, value: Value, names: &BTreeMap<PyValue, String>) -> (String, bool) {
-    let (mut pending, mut seen, mut words) = (vec![value], BTreeSet::new(), Vec::new());
-    while let Some(Value { node: id, output }) = pending.pop() {
-        let node = graph.node(id);
-        if let Some(name) = names.get(&(id.0, output)) {
-            words.push(name.clone());
-        } else if seen.insert((id.0, output)) {
-            match &node.op {
-                Op::Pure(Pure::Constant(tensor)) if !tensor.shape().is_empty() => {}
-                Op::Pure(Pure::ReadBatch(_)) => {}
-                Op::Pure(pure) => words.push(serde_json::to_string(pure).expect("operations are plain data")),
-                _ => {}
-            }
-            pending.extend(&node.inputs);
-        }
-    }
-    (words.join(" "), names.values().any(|name| words.contains(name)))
 }

@@ -4,6 +4,7 @@ mod columns;
 mod convert;
 mod data;
 mod graph;
+mod ids;
 mod recycler;
 mod serving;
 mod session;

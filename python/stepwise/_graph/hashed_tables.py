@@ -4,6 +4,7 @@ A table means nothing under another hash, and its shape need not show the change
 ids feed has a variable `NAME/hashed`, which no step uses, and which each compile compares. If that
 lists several hashes, then each feature has a record of the same form too, `NAME/hashed/DIGEST`, of its own.
 Hashes that ids go through before the one that gives their rows are in `NAME/hashed/earlier`.
+A feature that is hashed to only some rows has one more record of its own, which says where those begin.
 """
 
 from __future__ import annotations
@@ -65,12 +66,12 @@ class _Record(NamedTuple):
     table: Variable
     hashes: list[Hash]
     feature: str | None = None
-    is_earlier: bool = False
+    is_absolute: bool = False
 
     @property
     def rows(self) -> int:
-        """What its counts are relative to. Earlier hashes stay as they are when the table grows."""
-        return 0 if self.is_earlier else len(self.table)
+        """What its counts are relative to. Absolute ones stay as they are when the table grows."""
+        return 0 if self.is_absolute else len(self.table)
 
 
 def hashes_of(table: Variable) -> tuple[bool, set[Hash]]:
@@ -92,16 +93,17 @@ def _sources(
             names[value] = (column.source or name) if by_source else name
             if column.buckets is not None:
                 columns[value] = Hash(column.buckets, column.reserve, True)
-    has_hash, moduli, values = nodes.native.id_sources(table._index, names, through_hashes, through_hashes)
-    # What comes through floats is an earlier hash beside any other, since older records have only those.
-    if not (through_hashes or has_hash or columns.keys() & values):
-        has_hash, moduli, values = nodes.native.id_sources(table._index, names)
-    if is_by_key(table.name, graph.variables):
-        return has_hash, set()
-    found = {(names[value], it, 0) for value, it in columns.items() if value in values}
-    return has_hash, found | {
-        (of, Hash(n, 0, False, is_bare), offset) for n, of, is_bare, offset in moduli if n > 0
-    }
+
+    def follow(indirectly: bool) -> tuple[bool, set[tuple[str, Hash, int]]]:
+        has_hash, moduli, named, _ = nodes.native.id_sources(table._index, names, through_hashes, indirectly)
+        found = {(names[value], columns[value], offset) for value, offset in named if value in columns}
+        found |= {(of, Hash(n, 0, False, is_bare), offset) for n, of, is_bare, offset in moduli if n > 0}
+        return has_hash, set() if is_by_key(table.name, graph.variables) else found
+
+    # What comes indirectly is an earlier hash beside any that gives rows: older records have only those.
+    has_hash, found = follow(through_hashes)
+    is_whole = through_hashes or any(not it.is_bare and it.buckets <= len(table) for _, it, _ in found)
+    return (has_hash, found) if is_whole else follow(True)
 
 
 def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Hash]]]:
@@ -144,7 +146,9 @@ def hashes_in(record: np.ndarray, rows: int) -> list[Hash]:
 def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     """Refuses a step that hashes ids to a table otherwise than its rows were trained with."""
     graph = step.graph
-    if graph is None or not any(name in ("read_batch", "mod") for name, _ in step.native.operations()):
+    operations = {name.partition(" ")[0] for name, _ in step.native.operations()}
+    may_mask = "and" in operations and operations & {"gather", "one_hot"}
+    if graph is None or not (may_mask or operations & {"read_batch", "mod"}):
         return
     tables, earlier = {}, {}
     for table in (graph.variables[name] for name in sorted(set(step.native.read_variables()))):
@@ -155,7 +159,8 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
         if hashes or before:
             tables[table.name + RECORD] = _Record(table, hashes)
         if before:
-            earlier[table.name + _EARLIER] = _Record(table, before, is_earlier=True)
+            earlier[table.name + _EARLIER] = _Record(table, before, is_absolute=True)
+        earlier |= _offset_records(table) if hashes else {}
     if not tables:
         return
     held = {info.name for info in session.variables()}
@@ -216,14 +221,32 @@ def _fitting(table: Variable, hashes: set[Hash]) -> list[Hash]:
 
 def _feature_records(table: Variable) -> dict[str, _Record]:
     """A column with a `source` has a record under each of its names, so that either may change."""
+    return _by_feature(table, _features(table, False)[1] | _features(table, True)[1], is_absolute=False)
+
+
+def _offset_records(table: Variable) -> dict[str, _Record]:
+    """The rows of each hash that gives only some. The table's record has those that are reserved."""
+    sources = _sources(table, False, False)[1] | _sources(table, True, False)[1]
+    reserved = {
+        (it.buckets - it.reserve, it.reserve) for it in hashes_of(table)[1] if it.is_bare and it.reserve
+    }
+    ranges = {
+        (of, Hash(offset + it.buckets, offset, False))
+        for of, it, offset in sources
+        if it.buckets < len(table) and (it.buckets, offset) not in reserved and abs(offset) < len(table)
+    }
+    return _by_feature(table, ranges, is_absolute=True)
+
+
+def _by_feature(table: Variable, found: set[tuple[str, Hash]], is_absolute: bool) -> dict[str, _Record]:
     by_feature = defaultdict(set)
-    for feature, it in _features(table, False)[1] | _features(table, True)[1]:
+    for feature, it in found:
         by_feature[feature].add(it)
     records = {}
     for feature, hashes in sorted(by_feature.items()):
-        digest = hashlib.sha256(feature.encode()).hexdigest()[:12]
+        digest = hashlib.sha256(feature.encode()).hexdigest()[:12] + "-rows" * is_absolute
         if fitting := _fitting(table, hashes):
-            records[f"{table.name}{RECORD}/{digest}"] = _Record(table, fitting, feature)
+            records[f"{table.name}{RECORD}/{digest}"] = _Record(table, fitting, feature, is_absolute)
     return records
 
 

@@ -39,7 +39,8 @@ def replicate(f: Callable[..., Any], n: int, *, transfer_dtype: Any = "float32")
     Each argument's first axis is split as `numpy.array_split` does, and the results are concatenated; scalar
     results are stacked. Arguments and results may be tuples, lists and dicts of tensors. Any other tensor
     that `f` uses is seen whole by every replica. With no arguments, replicas differ by `sw.replica_index()`
-    and by their random numbers.
+    and by their random numbers. A slice may be empty, and its mean is then NaN: so return a loss for each
+    example, and take the mean outside.
 
     An `sw.Ragged` is split by example: its lengths as any other argument, and its values to match them.
 

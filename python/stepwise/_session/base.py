@@ -288,7 +288,7 @@ class Session(Backend):
             self._notes.tell_listeners([loss])
         try:
             self._accept([loss], is_asked_for=True)
-            kinds.drop_left_indexes(self, loss.undone_drops)
+            kinds.drop_left_indexes(self)
         except Error:
             # It has happened, so this must not raise. The next call is told of the loss instead.
             return loss
@@ -314,7 +314,8 @@ class Session(Backend):
 
         Its optimizer state goes with it, and graphs must then declare the new size. A table of
         `sw.data.hashed(n, reserve=r)` gets `r + factor * (n - r)` rows. If you feed such ids, give `reserve`.
-        Given only a name, it takes every variable `NAME/...` with as many rows for state, even a weight.
+        A variable of your own that is named `NAME/...`, and has as many rows, must be in the table's graph,
+        which tells whether it goes with the table. So a name alone is then refused.
 
         The workspace is saved before and after. The old table stands until the new one is in the store, so
         there must be room for both. If another session writes it or saves meanwhile, this raises
@@ -332,6 +333,7 @@ class Session(Backend):
             if wanted.shape(declared(table)) != info.shape:
                 raise graph_error(f"growth of {info.name!r}", f"the workspace has it as {list(info.shape)}")
         elif wanted.factor > 1:
+            growth.refuse_doubtful(wanted, table)
             self._grow(wanted)
         if wanted.factor > 1:
             try:

@@ -19,6 +19,8 @@ from stepwise._session.records import VariableInfo
 from stepwise.init import REPEAT, from_checkpoint
 
 _MOST_FACTOR = 4096
+_OLD_STATE = ("/momentum", "/adagrad", "/row_adagrad", "/adam_m", "/adam_v", "/used")
+"""What the package kept for each row before variables had roles."""
 _STAND_IN = "~growing-"
 """How the name of a stand-in begins. Exports leave such variables out."""
 
@@ -116,6 +118,21 @@ def without_other_weights(variables: list[VariableInfo], table: Variable | str) 
     parts = parts_of(table.name, table.graph.variables).values()
     weights = tuple(f"{it.name}/" for it in parts if stands_alone(it))
     return [it for it in variables if not f"{it.name}/".startswith(weights)]
+
+
+def refuse_doubtful(growth: Growth, table: Variable | str) -> None:
+    """Only a graph tells state that a program keeps by hand from a weight that is named after the table."""
+    info, *others = growth.variables
+    for it in others:
+        part = it.name.removeprefix(info.name)
+        is_state = it._role in ("State", "Sparse") or (it._role == "Unknown" and part in _OLD_STATE)
+        is_declared = isinstance(table, Variable) and it.name in table.graph.variables
+        if not (is_state or is_declared or it.shape[:1] != info.shape[:1]):
+            raise graph_error(
+                f"growth of {info.name!r}",
+                f"{it.name!r} has as many rows, and may belong with the table's or be a weight of its own. "
+                "Pass the table itself, from a graph that uses both",
+            )
 
 
 def followers(

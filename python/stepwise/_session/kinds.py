@@ -58,11 +58,13 @@ def refuse_other_kinds(session: Session, built: BuiltStep) -> None:
             raise graph_error(f"variable {table.name!r}", problem)
 
 
-def drop_left_indexes(session: Session, returned: list[str]) -> None:
-    """Follows a restore that has brought these variables back. A plain table must not keep an empty index."""
+def drop_left_indexes(session: Session) -> None:
+    """Follows a restore. A plain table that it, or an unfinished one, brought back must keep no index."""
+    returned = {name for loss in session.losses() for name in loss.undone_drops}
     held = {it.name: it for it in session.variables()} if returned else {}
-    if indexes := {it + KEYS for it in returned if is_by_key(it, held) and not held[it + KEYS].provenance}:
-        for name in sorted(indexes - {it.name for it in session.saved_variables()}):
+    if tables := {it for it in returned if is_by_key(it, held) and not held[it + KEYS].provenance}:
+        saved = {it.name for it in session.saved_variables()}
+        for name in sorted(it + KEYS for it in tables & saved if it + KEYS not in saved):
             session._drop(name)
 
 

@@ -196,6 +196,7 @@ class VariableInfo:
     """What a warm start copied it from, if that is recorded."""
     _replaces_saved: bool = field(default=False, compare=False, repr=False)
     _id: int | None = field(default=None, compare=False, repr=False)
+    _role: str = field(default="Unknown", compare=False, repr=False)
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
@@ -204,7 +205,7 @@ class VariableInfo:
         held = tuple(fields["homes"]), tuple(map(tuple, fields["standbys"]))
         divided = fields["shards"], tuple(fields["first_rows"])
         began, replaces = Provenance.from_wire(fields["provenance"]), fields["replaces_saved"]
-        return cls(*declared, *held, *divided, began, _replaces_saved=replaces, _id=fields["id"])
+        return cls(*declared, *held, *divided, began, replaces, fields["id"], fields["role"])
 
 
 @dataclass(frozen=True)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import itertools
 import os
+import zlib
 from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple, cast
 
@@ -213,7 +214,15 @@ class Model:
         return tracer
 
     def _variables_in(self, graph: sw.Graph) -> dict[str, sw.Variable]:
-        variables = {}
+        variables, claims = {}, graph._onnx_claims
+        own = {self._prefix + it: zlib.crc32(self._arrays[it].ravel().data) for it in self._weights}
+        if taken := [name for name, checksum in own.items() if claims.get(name, checksum) != checksum]:
+            raise graph_error(
+                "onnx.load",
+                f"another model in this graph also has a weight {taken[0]!r}, and the two would share it. "
+                "Give them different prefixes. To replace that model, begin again with a new sw.Graph()",
+            )
+        claims |= own
         for name in self._weights:
             x, shards = self._arrays[name], self._shards.get(name, 1)
             variables[name] = graph.variable(

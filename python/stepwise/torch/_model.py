@@ -16,8 +16,7 @@ import stepwise as sw
 from stepwise._graph import dtypes
 from stepwise._graph.lock import building
 from stepwise._graph.origin import graph_error
-from stepwise.torch import _keyed
-from stepwise.torch._namesakes import Claims
+from stepwise.torch import _keyed, _namesakes
 from stepwise.torch._padding import OldPadding, draws_as_before
 from stepwise.torch._program import UnsupportedModel
 from stepwise.torch._translate.calls import Calls
@@ -122,6 +121,9 @@ class Model:
         self._old_padding: dict[str, OldPadding] = {}
         self.keyed: dict[str, sw.nn.KeyedEmbedding] = {}
         """Its tables by key, by their weights' names in the module."""
+        _namesakes.refuse_taken(
+            graph, module, {prefix + name: it.tensor for name, it in self._tracer.weights.items()}
+        )
         with self._halves.widened():
             self._declare(shards, init, prefix, keyed)
         shapes = {name: tuple(it.tensor.shape) for it in self._tracer.weights.values() for name in it.names}
@@ -129,7 +131,7 @@ class Model:
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed
         self._calls = Calls(graph, self._by_key.weights(self.variables), prefix, seed)
         tensors = {self.variables[name]: it.tensor for name, it in self._tracer.weights.items()}
-        self._claims = Claims(graph, tensors, self._calls)
+        _namesakes.claim(graph, module, tensors)
         self._calls.old_padding = {name: it.first_element for name, it in self._old_padding.items()}
         for name in self._tracer.unsaved:
             self._calls.watch_unsaved(name)
@@ -164,7 +166,6 @@ class Model:
         is_modules_own = "training" in inspect.signature(self._module.forward).parameters
         mode = self._training if is_modules_own else kwargs.pop("training", self._training)
         with _TRACING:
-            self._claims.check_call()
             self._follow_changes()
             with in_mode(self._module, mode), self._halves.widened(), torch.inference_mode(False):
                 return self._tracer.call(args, kwargs, add, bool(self.keyed))

@@ -431,7 +431,7 @@ pub fn describe_variables(cx: &Context, workspace: WorkspaceId) -> Vec<VariableI
 fn describe(cx: &Context, workspace: WorkspaceId, id: VariableId) -> VariableInfo {
     let metadata = cx.metadata(workspace);
     let entry = &metadata.catalog[&id];
-    let Variable { name, dtype, shape, shards, .. } = &entry.declaration.variable;
+    let Variable { name, dtype, shape, shards, role, .. } = &entry.declaration.variable;
     let names = |tasks: &Vec<_>| tasks.iter().map(|&task| cx.task_name(task).to_owned()).collect();
     let (homes, standbys) = (names(&entry.homes), entry.standbys.iter().map(names).collect());
     let first_rows = entry.shards().map(|(shard, _)| entry.sharding().range(shard).start).collect();
@@ -444,6 +444,7 @@ fn describe(cx: &Context, workspace: WorkspaceId, id: VariableId) -> VariableInf
         first_rows,
         homes,
         standbys,
+        role: *role,
         provenance: entry.declaration.provenance.clone(),
         replaces_saved: !metadata.is_saved(id)
             && metadata.base().is_some_and(|it| it.variable(name).is_some()),

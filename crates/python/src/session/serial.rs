@@ -104,6 +104,7 @@ impl PyInterpreter {
             standbys: Vec::new(),
             provenance: Default::default(),
             replaces_saved: false,
+            role: variable.role,
             name: variable.name.clone(),
             dtype: variable.dtype,
             shape: variable.shape.clone(),

@@ -1,0 +1,200 @@
+//! Follows the ids of a table's lookups back to the hashes that they come from.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stepwise_graph::{Graph, NodeId, Op, Pure, Value, VariableRef};
+use stepwise_tensor::{DType, kernels};
+
+use crate::columns::{self, Columns};
+
+/// A node and one of its outputs.
+type Key = (u32, u16);
+/// Sums of constants may be exponentially many, so after this many visits none is followed.
+const MOST_VISITS_WITH_OFFSETS: usize = 1 << 18;
+
+/// How far to look.
+#[derive(Clone, Copy)]
+pub struct Reach {
+    /// Behind a `hash`.
+    pub through_hashes: bool,
+    /// Through floats, masks and `one_hot`, none of which the first records had.
+    pub indirectly: bool,
+}
+
+/// What a table's ids come from. An offset is what is added to a value on its way to them.
+#[derive(Default, pyo3::IntoPyObject)]
+pub struct Sources(
+    /// Whether there is a `hash`.
+    bool,
+    /// For each `hash(x) % n`, and each bare `x % n` of named values: `n`, the [`recipe`] of `x`, whether it is bare, and the offset.
+    BTreeSet<(i64, String, bool, i64)>,
+    /// The named values, with their offsets.
+    BTreeSet<(Key, i64)>,
+    /// All the integers.
+    BTreeSet<Key>,
+);
+
+/// Those of one table.
+pub fn sources(graph: &Graph, table: VariableRef, names: &BTreeMap<Key, String>, reach: Reach) -> Sources {
+    let Sources(mut has_hash, mut moduli, mut named, mut integers) = Sources::default();
+    let mut pending =
+        Vec::from_iter(row_ids(graph, table, reach).into_iter().map(|it| (it, Columns::new(), 0)));
+    let mut seen = BTreeSet::new();
+    while let Some((value, columns, offset)) = pending.pop() {
+        let (node, dtype) = (graph.node(value.node), graph.type_of(value).dtype);
+        let key = (value.node.0, value.output);
+        let is_followed = dtype.is_integer() || reach.indirectly && dtype != DType::Bool;
+        if !is_followed || !seen.insert((key, columns.clone(), offset)) {
+            continue;
+        }
+        integers.extend(dtype.is_integer().then_some(key));
+        named.extend(names.contains_key(&key).then_some((key, offset)));
+        let counts = counts(graph, value, reach);
+        if let Some((reduced, counts)) = &counts {
+            let is_bare = name(graph, *reduced) != "hash";
+            let (hashed, is_of_named) = recipe(graph, *reduced, names);
+            // Of several sizes, most are other tables'.
+            if !is_bare || is_of_named && counts.len() == 1 {
+                moduli.extend(counts.iter().map(|&it| (it, hashed.clone(), is_bare, offset)));
+            }
+        }
+        let is_hash = name(graph, value) == "hash";
+        has_hash |= is_hash;
+        let is_opaque = matches!(
+            node.op,
+            Op::Pure(Pure::Dim { .. } | Pure::ReadBatch(_))
+                | Op::Lookup(_)
+                | Op::FindKeys(_)
+                | Op::AbsentKeys(_)
+        );
+        if is_opaque || is_hash && !reach.through_hashes {
+            continue;
+        }
+        let shifts = match is_hash || counts.is_some() || seen.len() > MOST_VISITS_WITH_OFFSETS {
+            true => vec![(columns, 0)],
+            false => shifted(graph, value, columns, offset),
+        };
+        for (columns, offset) in shifts {
+            pending.extend(
+                columns::sources(graph, value, &columns).into_iter().map(|(it, own)| (it, own, offset)),
+            );
+        }
+    }
+    Sources(has_hash, moduli, named, integers)
+}
+
+fn name(graph: &Graph, value: Value) -> &str {
+    if let Op::Pure(pure) = &graph.node(value.node).op { pure.name() } else { "" }
+}
+
+/// The numbers of a constant, which may have been given another type or more axes.
+fn numbers(graph: &Graph, value: Value) -> Option<Vec<i64>> {
+    let node = graph.node(value.node);
+    match &node.op {
+        Op::Pure(Pure::Constant(it)) => Some(kernels::cast(it, DType::I64).ok()?.values::<i64>().to_vec()),
+        Op::Pure(Pure::Cast(_) | Pure::ExpandDims(_)) => numbers(graph, node.inputs[0]),
+        _ => None,
+    }
+}
+
+/// For `x % n`, or `x & (n - 1)`, with a fixed `n`: `x`, and each `n`.
+fn counts(graph: &Graph, value: Value, reach: Reach) -> Option<(Value, Vec<i64>)> {
+    let &[a, b] = &graph.node(value.node).inputs[..] else { return None };
+    let masked = |x, mask| Some((x, numbers(graph, mask)?.iter().map(|it| it.saturating_add(1)).collect()));
+    match name(graph, value) {
+        "mod" if reach.indirectly || matches!(graph.node(b.node).op, Op::Pure(Pure::Constant(_))) => {
+            Some((a, numbers(graph, b)?))
+        }
+        "and" if reach.indirectly => masked(a, b).or_else(|| masked(b, a)),
+        _ => None,
+    }
+}
+
+/// The offset of a value's inputs. A constant with a number for each column gives each column its own.
+fn shifted(graph: &Graph, value: Value, columns: Columns, offset: i64) -> Vec<(Columns, i64)> {
+    let term = |of: Value, sign: i64| Some((numbers(graph, of)?, graph.type_of(of).dims.last(), sign));
+    let found = match (name(graph, value), &graph.node(value.node).inputs[..]) {
+        ("add", &[a, b]) => term(b, 1).or_else(|| term(a, 1)),
+        ("sub", &[_, b]) => term(b, -1),
+        _ => None,
+    };
+    let Some((numbers, length, sign)) = found else { return vec![(columns, offset)] };
+    let plus = |number: i64| offset.wrapping_add(number.wrapping_mul(sign));
+    if let [number] = numbers[..] {
+        return vec![(columns, plus(number))];
+    }
+    if length.and_then(|it| it.known()) != Some(numbers.len()) || numbers.len() > columns::MOST_COLUMNS {
+        return vec![(columns, offset)];
+    }
+    let last = graph.type_of(value).dims.len() - 1;
+    let wanted = (0..numbers.len()).filter(|at| columns.get(&last).is_none_or(|it| it.contains(at)));
+    let only = |at| {
+        columns
+            .iter()
+            .filter(|it| *it.0 != last)
+            .map(|(&axis, it)| (axis, it.clone()))
+            .chain([(last, [at].into())])
+    };
+    wanted.map(|at| (only(at).collect(), plus(numbers[at]))).collect()
+}
+
+/// The ids by which rows are taken from a variable, or from what is computed from it and has as many.
+fn row_ids(graph: &Graph, variable: VariableRef, reach: Reach) -> Vec<Value> {
+    let rows = graph.variable(variable).shape.first().copied();
+    let (mut is_by_row, mut ids) = (Vec::<bool>::new(), Vec::new());
+    // For a value with a column for each row, the `one_hot`s that it is made of.
+    let mut hot = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+    for (id, node) in (0..).map(NodeId).zip(graph.nodes()) {
+        let mut inputs = node.inputs.iter().map(|input| is_by_row[input.node.index()]);
+        let (looked_up, follows) = match &node.op {
+            Op::Read(it) => (None, *it == variable),
+            Op::Lookup(it) => ((*it == variable).then_some(0), false),
+            Op::Pure(Pure::Gather(it)) if it.axis == 0 => ((inputs.next() == Some(true)).then_some(1), false),
+            // A product has the rows of its first factor alone.
+            Op::Pure(pure) if pure.name() == "matmul" || pure.is_fused() => {
+                (None, inputs.next() == Some(true))
+            }
+            _ => (None, inputs.any(|it| it)),
+        };
+        ids.extend(looked_up.map(|input| node.inputs[input]));
+        let dims = node.outputs.first().map_or(&[][..], |ty| &ty.dims[..]);
+        let has_its_axes = dims.len() == graph.variable(variable).shape.len();
+        is_by_row.push(follows && has_its_axes && dims.first().and_then(|it| it.known()) == rows);
+        let hot_in = |inputs: &[Value]| {
+            BTreeSet::from_iter(inputs.iter().filter_map(|it| hot.get(&it.node)).flatten().copied())
+        };
+        let own = match &node.op {
+            Op::Pure(Pure::Matmul(_)) => {
+                let used = hot_in(&node.inputs[..usize::from(is_by_row[node.inputs[1].node.index()])]);
+                ids.extend(used.into_iter().map(|it| graph.node(it).inputs[0]));
+                continue;
+            }
+            _ if !reach.indirectly || dims.last().and_then(|it| it.known()) != rows => continue,
+            Op::Pure(Pure::OneHot(_)) => [id].into(),
+            _ => hot_in(&node.inputs),
+        };
+        hot.extend((!own.is_empty()).then_some((id, own)));
+    }
+    ids
+}
+
+/// Spells out how a value is computed from named ones, in a way that does not depend on the rest of the graph, and says
+/// whether there are any.
+fn recipe(graph: &Graph, value: Value, names: &BTreeMap<Key, String>) -> (String, bool) {
+    let (mut pending, mut seen, mut words) = (vec![value], BTreeSet::new(), Vec::new());
+    while let Some(Value { node: id, output }) = pending.pop() {
+        let node = graph.node(id);
+        if let Some(name) = names.get(&(id.0, output)) {
+            words.push(name.clone());
+        } else if seen.insert((id.0, output)) {
+            match &node.op {
+                Op::Pure(Pure::Constant(tensor)) if !tensor.shape().is_empty() => {}
+                Op::Pure(Pure::ReadBatch(_)) => {}
+                Op::Pure(pure) => words.push(serde_json::to_string(pure).expect("operations are plain data")),
+                _ => {}
+            }
+            pending.extend(&node.inputs);
+        }
+    }
+    (words.join(" "), names.values().any(|name| words.contains(name)))
+}
