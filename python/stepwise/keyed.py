@@ -110,7 +110,8 @@ class KeyedEmbedding:
         self._step, *self._counts = (self._part(it, (), "int64") for it in ("step", *KeyCounts._fields))
         self._taken = self._part("taken", (2,), "int64")
         """How many rows have been reset for new keys: in all, and of those that had a key before."""
-        graph._warm_starts.counts_for[self._taken.name] = name
+        # Not the table, which a step that only looks keys up makes without any of these.
+        graph._warm_starts.counts_for[self._taken.name] = self._step.name
         for record in (self._used, self._sightings, self._step, self._taken, *self._counts):
             record._used_as("State")
         graph._warm_starts.attached[self.keys.name] = True

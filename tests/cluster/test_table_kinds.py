@@ -278,3 +278,19 @@ def test_a_weight_that_is_named_after_a_table_does_not_grow_with_it(nights, is_k
             nights[0].grow(alone, 2)
     nights[0].grow(table, 2)
     train_both(32)
+
+
+def test_a_warm_table_by_key_may_be_looked_up_before_it_is_trained(nights):
+    def night(session, init=None):
+        table = sw.nn.KeyedEmbedding(g := sw.Graph(init=init), "t", 8, 2, evict_idle=1)
+        loss = table(g.input("ids", 8, "int64")).sum()
+        session.compile(loss).run(IDS)
+        step = session.compile(updates=sw.optim.Adagrad().minimize(loss))
+        for at in range(6):
+            step.run({"ids": IDS["ids"] + 8 * at})
+        return table.counts(session).evicted
+
+    old, new = nights
+    assert (evicted := night(old))
+    old.save()
+    assert night(new, sw.init.warm(old.workspace)) > evicted

@@ -92,7 +92,7 @@ def _with_own_counts(session: Session, built: BuiltStep) -> BuiltStep:
         return built
     starts, held = built.graph._warm_starts, {info.name for info in session.variables()}
     for name in sorted(it for it in names & held if starts.counts_for[it] not in held):
-        if starts.counts_for[name] not in built.graph._upkeeps:
+        if name.removesuffix("/taken") not in built.graph._upkeeps:
             session._drop(name)
     late: dict[str, Any] = {
         name: np.full(2, starts.own[name]) if "File" in json.loads(source) else None
