@@ -98,7 +98,7 @@ The bare names of older stores are not: that is the old bug, and is listed as op
 **The fault tests** were read against `1ba85748`. The simulator's checks have only gained cases and new ones, and its store no longer leaves out any deletion. The `backups` test has a third more seeds for a fourth list of faults, so each old list has as many as before.
 The judges put backups back by the command, and one scenario also expects the refusal. Every coordinator test that went was of marks, bins or the order of deletions, or has its case in `copied_over.rs`.
 `scripts/remove-rules` still notices all 32 removals, each within 1,200 seeds.
-One protection went with the tests: a folder that was swapped for a backup was spared a deletion under way, and is now like a bucket.
+One protection went with the tests: a folder that was swapped for a backup was spared a deletion under way, and was then like a bucket. It [has come back](bugs/deletions_go_on_in_a_backup_that_is_moved_into_place.md) in a smaller form.
 
 **Nothing is silent after a copy by hand,** as long as the masters have their log. We suspected that a machine which was away beyond its grace would be given up meanwhile, though it had the only copy. It is not, since the record of the
 regression also marks every workspace as unassessed. Tests now show that, and that a loop warns and then raises, and that a shard which is lost meanwhile gives an error and then a reported loss.

@@ -15,6 +15,8 @@ We weighed the condition that [made cleaning safe](clean_deletes_the_files_of_an
 It spares a backup that replaces the bucket in one instant, as the test's does. It does not spare one that is really copied, since the live store's file is there until the tool gets to it. So it would pass the test,
 triple the requests of every sweep, and leave the bug. It was not built. [No other condition](deletion_lands_in_a_backup.md) does better.
 
+One case could be fixed, and it is the one in which no other copy of the backup is left: [a folder that is moved into place](deletions_go_on_in_a_backup_that_is_moved_into_place.md).
+
 `put-back` avoids it by using a new life, and `store check` finds the damage. The backup itself is never touched.
 Masters with no log still take such a copy for the store, and report a loss. A copy by hand beside a second cluster has not been tried.
 

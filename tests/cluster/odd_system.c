@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <pthread.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -73,6 +74,18 @@ int open64(const char *path, int flags, int mode) {
 int unlink(const char *path) {
     int (*real)(const char *) = dlsym(RTLD_NEXT, "unlink");
     if (is_full && strstr(path, "/workspaces/")) has_manifest = is_full = 0;
+    return real(path);
+}
+#endif
+
+#ifdef HOLDS_DELETIONS
+/* The deletion of a leftover renames the file "hold" in that folder to "held", and waits until that has gone. */
+int unlink(const char *path) {
+    int (*real)(const char *) = dlsym(RTLD_NEXT, "unlink");
+    if (strstr(path, "leftover")) {
+        rename(HOLDS_DELETIONS "/hold", HOLDS_DELETIONS "/held");
+        while (!access(HOLDS_DELETIONS "/held", F_OK)) usleep(1000);
+    }
     return real(path);
 }
 #endif

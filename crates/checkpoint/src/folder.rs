@@ -13,7 +13,7 @@ use std::sync::{Mutex, PoisonError};
 
 use rustix::fs::OFlags;
 use rustix::io::Errno;
-use stepwise_ledger::manifest::{PART_DRAFT, RECORD_DRAFT};
+use stepwise_ledger::manifest::{FENCES, MANIFESTS, PART_DRAFT, RECORD_DRAFT};
 use stepwise_protocol::StoreIdentity;
 
 use crate::error::Away;
@@ -31,6 +31,8 @@ pub(crate) struct Folder {
     disk: Disk,
     /// The name of a part whose folders have all been synced.
     anchor: Mutex<Option<PathBuf>>,
+    /// The device and the inode of the folder in which it last created a manifest or a fence.
+    published_in: Mutex<Option<(u64, u64)>>,
 }
 
 /// The folder that was in the store's place when an operation began.
@@ -45,8 +47,8 @@ pub(crate) struct Held<'a> {
 
 impl Folder {
     pub fn new(root: PathBuf) -> Self {
-        let (watchdog, disk, anchor) = Default::default();
-        Self { root, watchdog, disk, anchor }
+        let (watchdog, disk, anchor, published_in) = Default::default();
+        Self { root, watchdog, disk, anchor, published_in }
     }
 
     pub fn make_root(&self) -> io::Result<()> {
@@ -104,7 +106,15 @@ impl Held<'_> {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Created::AlreadyThere,
             Err(error) => return Err(error),
         };
-        self.sync_folders(Path::new(name), mode).map(|()| outcome)
+        self.sync_folders(Path::new(name), mode)?;
+        if matches!(mode, Mode::IfAbsent) && [MANIFESTS, FENCES].iter().any(|it| name.starts_with(it)) {
+            *self.folder.published_in.lock().unwrap_or_else(PoisonError::into_inner) = Some(self.inode()?);
+        }
+        Ok(outcome)
+    }
+
+    fn inode(&self) -> io::Result<(u64, u64)> {
+        self.handle.metadata().map(|it| (it.dev(), it.ino()))
     }
 
     /// Replaces a file at the root if it has the `old` contents, and says whether it then has the `new`.
@@ -277,8 +287,17 @@ impl Held<'_> {
     }
 
     /// Durable, so that a manifest cannot come back after its parts are gone.
+    ///
+    /// Rule: a file is garbage only beside the record that has made it so. A backup that is moved into the store's place shows the same
+    /// identity, and may be the only one. So nothing is deleted there until a manifest or a fence has been created there too.
     pub fn delete(&self, name: &str) -> io::Result<()> {
         self.require_identity()?;
+        let published_in = *self.folder.published_in.lock().unwrap_or_else(PoisonError::into_inner);
+        if published_in.is_some() && published_in != Some(self.inode()?) {
+            let why =
+                "another folder has taken its place, and nothing is deleted there before its next manifest";
+            return Err(io::Error::other(Away::OtherStore(why.into())));
+        }
         let path = self.root.join(name);
         ignoring(fs::remove_file(&path), ErrorKind::NotFound)?;
         let gone = |folder| ignoring(fs::remove_dir(folder), ErrorKind::NotFound).is_ok();
