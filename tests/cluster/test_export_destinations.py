@@ -1,6 +1,9 @@
 """What an export or a delta makes of the files that it finds in its place."""
 
+import fcntl
+import os
 import shutil
+import subprocess
 import threading
 from pathlib import Path
 
@@ -159,3 +162,18 @@ def test_exports_need_no_hard_links_and_no_process_id_of_their_own(bucket, tmp_p
         assert list(tmp_path.glob("*.unfinished"))
         stepwise(*export, bucket.url("store"))
     assert only_value(sw.serving.load(tmp_path / "out")["t"]) == 2
+
+
+def test_apply_waits_for_the_lock_of_an_earlier_release(bucket, tmp_path):
+    sw.serving.export(bucket.url("store"), "w", base := tmp_path / "base", "a")
+    sw.serving.export(bucket.url("store"), "w", tmp_path / "delta", "b", since="a")
+    fcntl.flock(folder := os.open(base, os.O_RDONLY), fcntl.LOCK_EX)
+    with start("apply", base, tmp_path / "delta") as applying:
+        try:
+            eventually(lambda: (base / "index.json.lock").exists() or applying.poll() is not None)
+            with pytest.raises(subprocess.TimeoutExpired):
+                applying.wait(1)
+            assert only_value(sw.serving.load(base)["t"]) == 1
+        finally:
+            os.close(folder)
+        assert outcome(applying)[0] and only_value(sw.serving.load(base)["t"]) == 2

@@ -17,19 +17,23 @@ pub(crate) struct Lock {
     /// There is none if the folder itself is locked.
     path: Option<PathBuf>,
     _file: File,
+    _folder: Option<File>,
 }
 
 impl Lock {
     /// Waits for any other command. Where files cannot be locked, that is only for those of this machine.
+    ///
+    /// The folder is locked too, since that is all that earlier releases lock.
     pub fn wait(folder: &Path) -> Result<Self> {
-        if let Some(lock) = Self::take(folder, |file| file.lock().map_err(TryLockError::Error))? {
-            return Ok(lock);
+        let lock = Self::take(folder, |file| file.lock().map_err(TryLockError::Error))?;
+        match (lock, File::open(folder).and_then(|file| file.lock().map(|()| file))) {
+            (Some(mut lock), folder) => {
+                lock._folder = folder.ok();
+                Ok(lock)
+            }
+            (None, Ok(file)) => Ok(Self { path: None, _file: file, _folder: None }),
+            (None, Err(error)) => Err(Error::File(folder.display().to_string(), error)),
         }
-        let file = File::open(folder).and_then(|file| file.lock().map(|()| file));
-        Ok(Self {
-            path: None,
-            _file: file.map_err(|error| Error::File(folder.display().to_string(), error))?,
-        })
     }
 
     /// Refuses if there is another. Gives none where files cannot be locked, as on NFS with no lock daemon.
@@ -59,7 +63,7 @@ impl Lock {
             // The last holder may have removed this very file.
             let held = file.metadata().map(|it| it.ino());
             if held.is_ok_and(|held| fs::metadata(&path).is_ok_and(|it| it.ino() == held)) {
-                return Ok(Some(Self { path: Some(path), _file: file }));
+                return Ok(Some(Self { path: Some(path), _file: file, _folder: None }));
             }
         }
     }
