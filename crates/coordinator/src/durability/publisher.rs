@@ -8,6 +8,7 @@ use stepwise_ledger::manifest::{self, Archive, RESERVED_STEPS, Serial};
 use stepwise_ledger::part_lists::PartList;
 use stepwise_ledger::saving::Repair;
 use stepwise_ledger::workspace::{Activity, WorkspaceState};
+use stepwise_protocol::client::Checkpoint;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{StepNumber, WorkspaceId};
 
@@ -45,6 +46,8 @@ pub(super) struct Publisher {
     /// Whether one has been written since the last manifest was begun. A second must not put the next off.
     has_indexed: bool,
     writing: Option<Writing>,
+    /// Those of the last manifest of this term that has counted.
+    checkpoints: Vec<Checkpoint>,
     inspector: Inspector,
     collector: Collector,
     begun_at: Duration,
@@ -85,6 +88,7 @@ impl Publisher {
             indexes: Indexes::default(),
             has_indexed: false,
             writing,
+            checkpoints: Vec::new(),
             inspector: Inspector::new(id),
             begun_at,
             retry_at,
@@ -95,6 +99,11 @@ impl Publisher {
 
     pub fn answered_at(&self) -> Option<Duration> {
         self.answered_at
+    }
+
+    /// Whether a manifest that counts is known to have this checkpoint, under these names.
+    pub fn has_published(&self, checkpoint: &Checkpoint) -> bool {
+        self.checkpoints.contains(checkpoint)
     }
 
     pub fn take_confirmed(&mut self) -> Vec<(Caller, Duration)> {
@@ -228,6 +237,7 @@ impl Publisher {
             }
             (Progress::Done, Some(Writing::Manifest { write, published, candidate })) => {
                 cx.edit(self.id, *published);
+                self.checkpoints = candidate.metadata.summaries();
                 cx.gate.release_stored(&Awaited::Workspace(self.id), write.name().serial, &mut cx.out);
                 // Rule: a leader deletes only once a manifest of its own counts.
                 self.inspector.enqueue(candidate);

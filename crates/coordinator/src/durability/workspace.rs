@@ -124,6 +124,19 @@ impl WorkspaceDurability {
         gate::store::hold_for_store(cx, Awaited::Workspace(self.id), caller, reply, cx.now);
     }
 
+    /// Answers with the kept checkpoints, once the store has them all. Those who read it directly, as an export does, then find each.
+    ///
+    /// Rule: the list needs no store, so it does not wait for one that is failing.
+    pub fn list_checkpoints(&mut self, cx: &mut Context, caller: Caller) {
+        let checkpoints = cx.metadata(self.id).summaries();
+        let is_failing = cx.store_error.is_some() || cx.store_refusal().is_some();
+        if is_failing || checkpoints.iter().all(|it| self.publisher.has_published(it)) {
+            cx.out.reply(caller, Ok(Reply::Checkpoints(checkpoints)));
+        } else {
+            self.reply_when_published(cx, caller, Reply::Checkpoints(checkpoints));
+        }
+    }
+
     /// Takes a reply that has left the outbox, and so tells only of what is durable.
     pub fn reply_when_witnessed(&self, cx: &mut Context, reply: Effect) {
         cx.gate.hold_for_witnesses(self.id, reply, self.witnesses.durable(), cx.now);

@@ -146,7 +146,10 @@ impl Workspace {
             }
             Request::History(after) => Reply::History(self.history_page(cx, after)),
             Request::Losses => Reply::Losses(self.steps.losses_for(cx, session, Generation(0))),
-            Request::Checkpoints => Reply::Checkpoints(state.metadata.summaries()),
+            Request::Checkpoints => {
+                self.durability.list_checkpoints(cx, caller);
+                return Ok(None);
+            }
             Request::Beginning => Reply::Beginning(beginning_of(&state.metadata)),
             Request::Variables => Reply::Variables(describe_variables(cx, self.id)),
             Request::Pin => {

@@ -48,8 +48,11 @@ pub(in crate::durability) fn give_up_on_write(cx: &mut Context, id: WorkspaceId)
 
 fn refuse(cx: &mut Context, awaited: &Awaited, is_chosen: impl Fn(&Unstored) -> bool) {
     for Unstored { caller, reply, .. } in cx.gate.take(awaited, is_chosen) {
-        let error = refusal(cx, awaited, &reply);
-        cx.out.refuse(caller, error);
+        match reply {
+            // It is true without the store.
+            Reply::Checkpoints(_) => cx.out.reply(caller, Ok(reply)),
+            _ => cx.out.refuse(caller, refusal(cx, awaited, &reply)),
+        }
     }
 }
 

@@ -1,0 +1,58 @@
+"""Exports that read the store while a cluster changes its checkpoints."""
+
+import threading
+
+import pytest
+from scripted_bucket import ScriptedBucket
+from store_commands import only_value, save
+from troubles import in_background
+from waiting import eventually
+
+import stepwise as sw
+
+
+@pytest.fixture
+def running():
+    with ScriptedBucket() as bucket, sw.local(1, 1, store=bucket.url("store")) as cluster:
+        yield bucket, cluster
+
+
+def has_new_name(request):
+    return request.method == "PUT" and "/manifests/" in request.key and b'"tuesday"' in request.body
+
+
+def test_a_checkpoint_that_is_listed_can_be_exported(running, tmp_path):
+    bucket, cluster = running
+    is_sent, may_land = threading.Event(), threading.Event()
+
+    def hold_the_manifest(request):
+        if has_new_name(request):
+            is_sent.set()
+            may_land.wait(3)
+            may_land.set()
+        return bucket.perform(request)
+
+    writer, reader, bucket.script = cluster.session("w"), cluster.session("w"), hold_the_manifest
+    saving = in_background(save, writer, 2, "tuesday")
+    is_sent.wait()
+    (listed,) = reader.checkpoints()
+    sw.serving.export(bucket.url("store"), "w", tmp_path, listed.id)
+    assert only_value(sw.serving.load(tmp_path)["t"]) == 2 and saving.result() == listed
+
+
+def test_checkpoints_are_listed_while_the_store_refuses_their_manifest(running):
+    bucket, cluster = running
+    refused = []
+
+    def refuse_the_manifest(request):
+        if has_new_name(request):
+            refused.append(request)
+            return 403, b"", {}
+        return bucket.perform(request)
+
+    writer, reader, bucket.script = cluster.session("w"), cluster.session("w"), refuse_the_manifest
+    saving = in_background(save, writer, 2, "tuesday")
+    eventually(lambda: refused)
+    assert [list(it.names) for it in reader.checkpoints()] == [["tuesday"]]
+    bucket.script = bucket.perform
+    assert isinstance(saving.exception(), sw.SaveUnfinished | None)
