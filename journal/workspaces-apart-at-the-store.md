@@ -30,8 +30,8 @@ Our first two tests of reads passed on the old code too, if slowly, so one that 
 
 - A task can have one request under way for each workspace, where it had five at most beyond its window. A store that is short of bandwidth then serves them all slowly, where it served a few first.
   The leader's turns still bound the tasks that each workspace has at the store.
-- Spilled pages count in a process's resident size while the system has room for them. If `TMPDIR` is full, such a read fails as the store's would, and is asked for again. A save just goes on waiting.
-- Copies of first values still take turns by user, and share failures, as [before](bugs/many_users_warm_starts_escape_task_memory.md).
+- Spilled pages count in a process's resident size while the system has room for them. If `TMPDIR` is full, a read or a save [goes on waiting for memory](bugs/recovery_on_a_slow_store_fails_without_a_temporary_folder.md).
+- Copies of first values [take turns by user](bugs/many_users_warm_starts_escape_task_memory.md), and [go ahead on disk](bugs/silent_first_values_fail_another_workspaces_warm_start.md) only while those ahead get no further.
 
 ## Why it was removed, and came back
 

@@ -29,7 +29,7 @@ pub use bucket::Bucket;
 pub use direct::{BLOCK_BYTES, set_direct};
 pub use error::{Result, StoreError};
 pub use manifests::read_manifest;
-pub use object::Created;
+pub use object::{Created, Spill};
 pub use peek::Outline;
 pub use selection::Selection;
 pub use store::Store;

@@ -1,7 +1,7 @@
 //! What a folder and a bucket are both asked about an object, and what they answer.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use stepwise_tensor::account::{Account, charging};
 use stepwise_tensor::{DType, Tensor};
@@ -37,19 +37,37 @@ pub(crate) enum Fetched {
 #[derive(Clone)]
 pub(crate) enum Room {
     Memory,
-    /// This machine's, within this account's share of it.
-    Disk(Option<Arc<dyn Account>>),
+    Disk(Arc<Spill>),
+}
+
+/// Room for one part on this machine's disk.
+pub struct Spill {
+    payer: Option<Arc<dyn Account>>,
+    /// The first read takes this. One that is repeated has given it up, and asks for as much again.
+    reserved: Mutex<Option<Tensor>>,
+}
+
+impl Spill {
+    /// `None` if the disk has no room, or the `payer`'s share of it has none.
+    pub fn reserve(bytes: u64, payer: Option<Arc<dyn Account>>) -> Option<Self> {
+        let spill = Self { payer, reserved: Mutex::default() };
+        let reserved = spill.take(usize::try_from(bytes).ok()?).ok()?;
+        Some(Self { reserved: Some(reserved).into(), ..spill })
+    }
+
+    fn take(&self, bytes: usize) -> stepwise_tensor::Result<Tensor> {
+        let reserved = self.reserved.lock().unwrap_or_else(PoisonError::into_inner).take();
+        let _charging = self.payer.clone().map(charging);
+        reserved.filter(|it| it.len() == bytes).map_or_else(|| Tensor::spilled(DType::Bool, &[bytes]), Ok)
+    }
 }
 
 /// Room for an object's bytes, aligned so that tensors can be laid over them.
 pub(crate) fn buffer(bytes: u64, room: &Room) -> io::Result<Tensor> {
-    let shape = [usize::try_from(bytes).unwrap_or(usize::MAX)];
+    let bytes = usize::try_from(bytes).unwrap_or(usize::MAX);
     let buffer = match room {
-        Room::Memory => Tensor::private(DType::Bool, &shape),
-        Room::Disk(payer) => {
-            let _charging = payer.clone().map(charging);
-            Tensor::spilled(DType::Bool, &shape)
-        }
+        Room::Memory => Tensor::private(DType::Bool, &[bytes]),
+        Room::Disk(spill) => spill.take(bytes),
     };
     buffer.map_err(|error| io::Error::other(Away::NoRoom(error.to_string())))
 }

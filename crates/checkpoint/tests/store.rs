@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use proptest::prelude::*;
-use stepwise_checkpoint::{Created, Store, StoreError};
+use stepwise_checkpoint::{Created, Spill, Store, StoreError};
 use stepwise_protocol::store_identity::file_of;
 use stepwise_protocol::{Part, Piece, Rows, StoreId};
 use stepwise_tensor::account::Account;
@@ -497,7 +497,9 @@ async fn a_spilled_part_counts_against_its_reader_and_is_not_called_damaged_for_
         Piece { rows: Rows::Range(0..4096), values: Tensor::from_slice(&[4096], &[7i64; 4096]).unwrap() };
     let part = store.write_part("workspaces/w/parts/0", &piece).await.unwrap();
     let room = Arc::new(Room((part.bytes as usize).into()));
-    let store = store.spilling(Some(Arc::new(DiskShare(room.clone()))));
+    let reserve = || Spill::reserve(part.bytes, Some(Arc::new(DiskShare(room.clone()))));
+    let store = store.spilling(reserve().unwrap());
+    assert!(reserve().is_none(), "the room is taken before the read begins");
     let held = store.verify_part(&part).await.unwrap();
     assert!(held == piece && room.0.load(Relaxed) == 0);
     let refusal = store.verify_part(&part).await.unwrap_err();

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 
-use stepwise_checkpoint::{Created, Store, StoreError};
+use stepwise_checkpoint::{Created, Spill, Store, StoreError};
 use stepwise_protocol::{Part, Piece, Rows, StoreId, StoreIdentity};
 use stepwise_tensor::Tensor;
 use tempfile::TempDir;
@@ -52,7 +52,10 @@ impl Case {
         fs::write(parent.path().join("store/identity"), "7").unwrap();
         let part = store.write_part("w/part", &piece()).await.unwrap();
         let store = store.as_shown().await.unwrap();
-        assert_eq!(store.spilling(None).read_part(&part).await, Ok(piece()));
+        assert_eq!(
+            store.spilling(Spill::reserve(part.bytes, None).unwrap()).read_part(&part).await,
+            Ok(piece())
+        );
         assert_eq!(store.outline_part(&part, 8).await.unwrap().rows(), &piece().rows);
         fs::write(parent.path().join("store/w/record"), "ours").unwrap();
         let folder = parent.path().join("other");

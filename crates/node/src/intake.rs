@@ -19,13 +19,14 @@ const LONGEST_WAIT_FOR_A_TURN: Duration = Duration::from_secs(2);
 
 /// Something that waits for the store.
 pub(super) trait Request {
-    /// Whether it can do without memory, by way of the task's disk.
-    const CAN_SPILL: bool;
-
     /// The part's name in the store.
     fn path(&self) -> &str;
     /// The memory that it takes while it is under way.
     fn bytes(&self) -> u64;
+    /// Takes room on the task's disk, and says whether it can now do without memory.
+    fn spill(&mut self) -> bool {
+        false
+    }
     /// Its workspace's folder.
     fn folder(&self) -> &str {
         super::store_shares::folder_of(self.path())
@@ -51,8 +52,6 @@ pub(super) struct Intake<T> {
 pub(super) struct Turn {
     pub folder: String,
     pub began: Instant,
-    /// Whether there is no memory for it.
-    pub must_spill: bool,
     held_bytes: u64,
     is_in_window: bool,
 }
@@ -62,11 +61,23 @@ struct Queue<T> {
     requests: VecDeque<T>,
     /// When it began to wait, or last had a turn in the window.
     since: Instant,
+    /// It does not look for room on the disk before then.
+    spill_at: Instant,
 }
 
 impl<T: Request> Queue<T> {
     fn folder(&self) -> &str {
         self.requests[0].folder()
+    }
+
+    /// Rule: a request that finds no room on the disk keeps its place, and waits for memory.
+    fn spill_first(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.spill_at;
+        let is_spilled = is_due && self.requests[0].spill();
+        if is_due && !is_spilled {
+            self.spill_at = now + LONGEST_WAIT_FOR_A_TURN;
+        }
+        is_spilled
     }
 }
 
@@ -83,7 +94,7 @@ impl<T: Request> Intake<T> {
         }
         match self.waiting.iter_mut().find(|queue| queue.folder() == request.folder()) {
             Some(queue) => queue.requests.push_back(request),
-            None => self.waiting.push_back(Queue { requests: [request].into(), since: now }),
+            None => self.waiting.push_back(Queue { requests: [request].into(), since: now, spill_at: now }),
         }
     }
 
@@ -93,22 +104,22 @@ impl<T: Request> Intake<T> {
         let is_in_window = self.has_room_for(&self.waiting[next].requests[0]);
         let must_spill = self.held_bytes > self.most_bytes;
         if !is_in_window {
-            next = self.waiting.iter().position(|queue| {
+            next = self.waiting.iter_mut().position(|queue| {
                 now - queue.since >= LONGEST_WAIT_FOR_A_TURN
-                    && (T::CAN_SPILL || !must_spill)
                     && !self.running.contains_key(queue.folder())
                     && is_within_share(queue.folder())
+                    && (!must_spill || queue.spill_first(now))
             })?;
         }
-        let Queue { mut requests, since } = self.waiting.remove(next)?;
+        let Queue { mut requests, since, spill_at } = self.waiting.remove(next)?;
         let (request, since) = (requests.pop_front()?, if is_in_window { now } else { since });
-        self.waiting.extend((!requests.is_empty()).then_some(Queue { requests, since }));
+        self.waiting.extend((!requests.is_empty()).then_some(Queue { requests, since, spill_at }));
         let (folder, held_bytes) =
             (request.folder().to_owned(), if must_spill { 0 } else { request.bytes() });
         *self.running.entry(folder.clone()).or_default() += 1;
         self.in_window += usize::from(is_in_window);
         self.held_bytes += held_bytes;
-        Some((request, Turn { folder, began: now, must_spill, held_bytes, is_in_window }))
+        Some((request, Turn { folder, began: now, held_bytes, is_in_window }))
     }
 
     /// The first request in the window may be of any size.
@@ -161,7 +172,9 @@ mod tests {
     use super::*;
 
     impl Request for String {
-        const CAN_SPILL: bool = true;
+        fn spill(&mut self) -> bool {
+            true
+        }
 
         fn path(&self) -> &str {
             self
@@ -215,7 +228,7 @@ mod tests {
                 let end = tenth + tenths[owner(&turn)];
                 reads.push((turn, end));
             }
-            let (spilled, held): (Vec<_>, Vec<_>) = reads.iter().partition(|(turn, _)| turn.must_spill);
+            let (spilled, held): (Vec<_>, Vec<_>) = reads.iter().partition(|(turn, _)| turn.held_bytes == 0);
             assert!(10 * held.len() as u64 <= most_bytes + 10, "only one read may pass the allowance");
             let spilling = BTreeMap::from_iter(spilled.iter().map(|(turn, _)| (&turn.folder, ())));
             assert_eq!(spilling.len(), spilled.len(), "a workspace spills one part at a time");

@@ -18,13 +18,12 @@ use object_store::path::Path;
 use stepwise_protocol::store_identity::file_of;
 use stepwise_protocol::{LifeId, StoreIdentity};
 use stepwise_tensor::Tensor;
-use stepwise_tensor::account::Account;
 use url::Url;
 
 use crate::bucket::Bucket;
 use crate::error::Away;
 use crate::folder::{Folder, Held};
-use crate::object::{Created, Fetched, Mode, Room};
+use crate::object::{Created, Fetched, Mode, Room, Spill};
 use crate::pacing::WriteRate;
 use crate::{Result, StoreError, identity};
 
@@ -95,11 +94,10 @@ impl Store {
         Self { write_rate: bytes_a_second.map(WriteRate), ..self.clone() }
     }
 
-    /// The same store, for a reader that has no memory to spare. Each part is read into a [spilled](Tensor::spilled) tensor, which
-    /// counts against the `payer`.
+    /// The same store, for a reader that has no memory to spare. A part is read into a [spilled](Tensor::spilled) tensor.
     #[must_use]
-    pub fn spilling(&self, payer: Option<Arc<dyn Account>>) -> Self {
-        Self { room: Room::Disk(payer), ..self.clone() }
+    pub fn spilling(&self, spill: Spill) -> Self {
+        Self { room: Room::Disk(spill.into()), ..self.clone() }
     }
 
     pub(crate) async fn make_root(&self) -> Result<()> {

@@ -60,7 +60,7 @@ pub(super) struct StoreThreads {
     outstanding: usize,
     intake: Intake<Read>,
     /// The reads that have begun.
-    reading: Vec<Read>,
+    reading: Vec<(PartId, Part)>,
     /// Who waits for each part of an upload. Thousands of small shards may all want the same, and it is read once for them.
     upload_readers: HashMap<Part, Vec<PartId>>,
     large_writes: Intake<Write>,

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use stepwise_checkpoint::Store;
+use stepwise_checkpoint::{Spill, Store};
 use stepwise_protocol::control::ChoreError;
 use stepwise_protocol::{Part, Piece};
 use stepwise_tensor::account::{self, Account};
@@ -13,18 +13,27 @@ use stepwise_worker::PartId;
 use super::{Outcome, READING, StoreThreads};
 use crate::intake::{Request, Turn};
 
-/// A read of a part, by the first that asked for it, and who pays if it has to go to the task's disk.
-pub(super) type Read = (PartId, Part, Option<Arc<dyn Account>>);
+/// A read of a part, by the first that asked for it.
+pub(super) struct Read {
+    id: PartId,
+    part: Part,
+    /// Who pays if it has to go to the task's disk, and its room there once it does.
+    payer: Option<Arc<dyn Account>>,
+    spill: Option<Spill>,
+}
 
 impl Request for Read {
-    const CAN_SPILL: bool = true;
-
     fn path(&self) -> &str {
-        &self.1.path
+        &self.part.path
     }
 
     fn bytes(&self) -> u64 {
-        self.1.bytes
+        self.part.bytes
+    }
+
+    fn spill(&mut self) -> bool {
+        self.spill = Spill::reserve(self.part.bytes, self.payer.clone());
+        self.spill.is_some()
     }
 }
 
@@ -37,21 +46,21 @@ impl StoreThreads {
                 return Ok(());
             }
         }
-        self.intake.push((id, part, account::current()), Instant::now());
+        self.intake.push(Read { id, part, payer: account::current(), spill: None }, Instant::now());
         self.begin_reads()
     }
 
     /// Drops the reads that have not begun, and whose chores or steps have all ended.
     pub(crate) fn keep_reading_only(&mut self, is_awaited: impl Fn(PartId) -> bool) {
-        let is_begun = |part: &Part| self.reading.iter().any(|(id, other, _)| is_upload(id) && other == part);
+        let is_begun = |part: &Part| self.reading.iter().any(|(id, other)| is_upload(id) && other == part);
         self.upload_readers
             .retain(|part, readers| readers.iter().copied().any(&is_awaited) || is_begun(part));
-        self.intake.keep_only(|(id, part, _)| {
+        self.intake.keep_only(|Read { id, part, .. }| {
             if is_upload(id) { self.upload_readers.contains_key(part) } else { is_awaited(*id) }
         });
     }
 
-    fn settle_read(&mut self, (id, part, _): Read, outcome: &Result<Piece, ChoreError>) {
+    fn settle_read(&mut self, (id, part): (PartId, Part), outcome: &Result<Piece, ChoreError>) {
         let readers = is_upload(&id).then(|| self.upload_readers.remove(&part)).flatten().unwrap_or(vec![id]);
         self.settled.extend(readers.into_iter().map(|id| Outcome::Read(id, outcome.clone())));
     }
@@ -59,11 +68,10 @@ impl StoreThreads {
     pub(super) fn begin_reads(&mut self) -> io::Result<()> {
         let now = Instant::now();
         while let Some((request, turn)) = self.intake.admit(now, |folder| self.shares.admits(folder, now)) {
-            let (id, part, payer) = request.clone();
-            self.reading.push(request);
-            let store = self
-                .store()
-                .map(|store| if turn.must_spill { store.spilling(payer) } else { Store::clone(&store) });
+            let Read { id, part, spill, .. } = request;
+            self.reading.push((id, part.clone()));
+            let store =
+                self.store().map(|store| spill.map_or_else(|| Store::clone(&store), |it| store.spilling(it)));
             let read = async move {
                 Ok(match id {
                     PartId::Verification { .. } => store?.verify_part(&part).await?,
@@ -89,7 +97,7 @@ impl StoreThreads {
             self.intake
                 .give_up(turn, Instant::now())
                 .into_iter()
-                .for_each(|read| self.settle_read(read, piece));
+                .for_each(|read| self.settle_read((read.id, read.part), piece));
         }
         self.begin_reads()
     }

@@ -16,8 +16,6 @@ const LARGE_BYTES: usize = 1 << 20;
 pub(super) type Write = (PartId, String, Piece);
 
 impl Request for Write {
-    const CAN_SPILL: bool = false;
-
     fn path(&self) -> &str {
         &self.1
     }

@@ -33,10 +33,11 @@ const SMALL_SAVES_BYTES: usize = 4 << 20;
 const SAVE_BUFFERS_SHARE: usize = 8;
 /// The memory that saves may use for buffers, however small the task is.
 const LEAST_SAVE_BUFFER_BYTES: usize = 32 << 20;
-/// A save that has waited this long behind other workspaces' on its task goes ahead, with its buffers on disk.
+/// A save that has waited this long behind other workspaces' on its task goes ahead, with its buffers on disk. So does an import, if
+/// those ahead of it have got no further in that time.
 const LONGEST_WAIT_FOR_BUFFERS: Duration = Duration::from_secs(4);
-/// How often a task looks again at the saves that have waited that long, and are behind their own workspaces'.
-const SAVES_REVIEW: Duration = Duration::from_millis(100);
+/// How often a task looks again at the jobs that have waited that long, and are behind their own workspaces'.
+const REVIEW: Duration = Duration::from_millis(100);
 /// This many users may each copy a first value on a task, whatever the buffers take. So one user's slow file holds up nobody else.
 const IMPORTING_USERS: usize = 2;
 /// Any user may copy a first value whose buffers take no more than this, and keeps nobody out by that.
@@ -111,7 +112,7 @@ struct Job {
     priority: Priority,
     shard: (WorkspaceId, ShardId),
     version: Version,
-    /// When it is next asked whether it has waited too long, if it is a save that has not begun.
+    /// When it is next asked whether it has waited too long, if it is a save or an import that has not begun.
     review_at: Duration,
     work: Work,
 }
@@ -125,8 +126,14 @@ impl Job {
         matches!(self.work, Work::Save(_))
     }
 
-    fn is_waiting_save(&self) -> bool {
-        self.is_wanted() && matches!(&self.work, Work::Save(save) if !save.has_begun())
+    /// Whether it needs only its turn and its buffers to begin.
+    fn is_waiting(&self) -> bool {
+        self.is_wanted()
+            && match &self.work {
+                Work::Save(save) => !save.has_begun(),
+                Work::Import(import) => !import.has_begun() && !import.is_file_in_doubt(),
+                Work::Load(..) => false,
+            }
     }
 
     /// What its buffers take, if it is a save that has begun.
@@ -616,26 +623,30 @@ impl Chores {
         })
     }
 
-    /// When [`Self::begin_overdue_saves`] may next have something to do.
+    /// When [`Self::begin_overdue`] may next have something to do.
     pub(super) fn next_review(&self) -> Option<Duration> {
-        self.jobs.iter().filter(|job| job.is_waiting_save()).map(|job| job.review_at).min()
+        self.jobs.iter().filter(|job| job.is_waiting()).map(|job| job.review_at).min()
     }
 
     /// Other workspaces' writes may never end, so no workspace waits long for the turn or the memory that they hold.
-    pub(super) fn begin_overdue_saves(&mut self, now: Duration, shards: &Shards, executor: &Executor) {
-        let saves =
-            self.jobs.iter().zip(self.readiness()).filter(|(job, _)| job.is_wanted() && job.is_save());
-        let going = saves.filter(|&(job, is_ready)| is_ready || !job.is_waiting_save());
-        let mut saving: BTreeSet<_> = going.map(|(job, _)| job.shard.0).collect();
-        for job in
-            self.jobs.iter_mut().filter(|job| job.is_waiting_save() && job.review_at <= now + SAVES_REVIEW)
-        {
-            job.review_at = now + SAVES_REVIEW;
-            if let (Work::Save(save), Some(shard)) = (&mut job.work, shards.get(&job.shard))
-                && saving.insert(job.shard.0)
-            {
-                let _charging = executor.charging_user(job.tenant);
-                save.begin_spilled(shard.value());
+    pub(super) fn begin_overdue(&mut self, now: Duration, shards: &Shards, executor: &Executor) {
+        let is_going = |&(job, is_ready): &(&Job, bool)| match &job.work {
+            Work::Save(save) => job.is_wanted() && (is_ready || save.has_begun()),
+            // One whose write has failed keeps its disk while it waits to be asked for again.
+            Work::Import(import) => import.has_begun() || is_ready && job.is_waiting(),
+            Work::Load(..) => false,
+        };
+        let going = self.jobs.iter().zip(self.readiness()).filter(is_going);
+        let mut going: BTreeSet<_> = going.map(|(job, _)| (job.shard.0, job.is_save())).collect();
+        for job in self.jobs.iter_mut().filter(|job| job.is_waiting() && job.review_at <= now + REVIEW) {
+            job.review_at = now + REVIEW;
+            let _charging = executor.charging_user(job.tenant);
+            match (&mut job.work, shards.get(&job.shard)) {
+                (Work::Save(save), Some(shard)) if going.insert((job.shard.0, true)) => {
+                    save.begin_spilled(shard.value());
+                }
+                (Work::Import(import), _) if going.insert((job.shard.0, false)) => import.begin_spilled(),
+                _ => {}
             }
         }
     }
@@ -666,6 +677,7 @@ impl Chores {
     /// Does one slice. Says so if a shard has just been loaded.
     pub(super) fn advance(
         &mut self,
+        now: Duration,
         shards: &mut Shards,
         outputs: &mut Vec<TaskOutput>,
     ) -> Option<(WorkspaceId, ShardId, Version)> {
@@ -708,12 +720,17 @@ impl Chores {
                 Work::Import(import) => {
                     import.take_news().then_some(())?;
                     // Those that wait for it have come nearer to their turn, which is no use to one whose file is silent.
-                    let (own, tenant) = (chores.clone(), *tenant);
-                    let importing = self.importing();
-                    let waiting = self.jobs.iter().filter(|job| job.waits_for_import_of(tenant, &importing));
-                    let waiting = waiting.filter(|job| !job.import().is_some_and(Import::is_file_in_doubt));
-                    let chores = own.iter().chain(waiting.flat_map(|job| &job.chores));
-                    chores.map(|&chore| FromTask::Loading(chore, 0)).collect()
+                    let (mut chores, tenant, workspace) = (chores.clone(), *tenant, shard.0);
+                    let (is_spilled, importing) = (import.is_spilled(), self.importing());
+                    for job in self.jobs.iter_mut().filter(|job| {
+                        job.waits_for_import_of(tenant, &importing)
+                            && !job.import().is_some_and(Import::is_file_in_doubt)
+                            && (!is_spilled || job.shard.0 == workspace)
+                    }) {
+                        job.review_at = now + LONGEST_WAIT_FOR_BUFFERS;
+                        chores.extend(&job.chores);
+                    }
+                    chores.into_iter().map(|chore| FromTask::Loading(chore, 0)).collect()
                 }
                 Work::Save(save) => {
                     let progress = save.take_news()?;

@@ -5,13 +5,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::task::Poll;
 
 use stepwise_data::{TensorRead, TensorRows};
 use stepwise_graph::Fit;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, ImportFrom, ImportOrder, Recipe, Source};
 use stepwise_protocol::{Part, Piece, Rows, Version};
-use stepwise_tensor::Tensor;
+use stepwise_tensor::account::{self, Account};
+use stepwise_tensor::{DType, Tensor};
 
 use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
@@ -30,6 +32,8 @@ const WRITES_WITHOUT_ROOM: usize = 1;
 const MOST_WINDOWS: usize = 8;
 /// A window of a source in a checkpoint is at least as large as this many parts.
 const LEAST_WINDOW_PARTS: usize = 2;
+/// An import whose buffers are on disk reads this much of its file at a time, and holds no more than this of its rows' ids.
+const SPILLED_MEMORY_BYTES: usize = 1 << 20;
 /// The size of a row's id in a part, which decides whether listing the changed rows is cheaper than writing all.
 const ID_BYTES: usize = size_of::<i64>();
 
@@ -54,6 +58,14 @@ pub(super) struct Import {
     has_file_failed: bool,
     file_check: FileCheck,
     is_cancelled: bool,
+    spill: Option<Spill>,
+}
+
+/// What an import has that goes ahead with its buffers on disk.
+struct Spill {
+    payer: Option<Arc<dyn Account>>,
+    /// For its next draft.
+    room: Option<Tensor>,
 }
 
 /// An import that is large, or must wait for its turn, first asks its file for zero rows. So the silences of many files are found
@@ -120,6 +132,7 @@ impl Import {
             has_file_failed: false,
             file_check: FileCheck::Due,
             is_cancelled: false,
+            spill: None,
         }
     }
 
@@ -162,10 +175,59 @@ impl Import {
         self.most_unwritten = WRITES_WITHOUT_ROOM;
     }
 
-    /// About the most that it holds at once: some of the source, a draft, and the parts that are being written.
+    /// Begins with its buffers on disk, at the cost of the present account. It goes back to waiting whenever that has no room.
+    pub(super) fn begin_spilled(&mut self) {
+        self.economize();
+        self.spill = Some(Spill { payer: account::current(), room: None });
+        self.has_begun = true;
+        self.reserve_draft();
+    }
+
+    pub(super) fn is_spilled(&self) -> bool {
+        self.spill.is_some()
+    }
+
+    /// Room for so many rows of this shape on the disk. If there is none, it gives up its turn.
+    fn on_disk(&mut self, dtype: DType, rows: usize, shape: &[usize]) -> Option<Tensor> {
+        let _charging = self.spill.as_ref()?.payer.clone().map(account::charging);
+        let mut shape = shape.to_vec();
+        shape.first_mut().into_iter().for_each(|length| *length = rows);
+        let room = Tensor::spilled(dtype, &shape).ok();
+        if room.is_none() {
+            (self.spill, self.has_begun) = (None, false);
+        }
+        room
+    }
+
+    /// Says whether it can go on, which one that is spilled can only with room for its draft.
+    fn reserve_draft(&mut self) -> bool {
+        if self.spill.as_ref().is_some_and(|spill| spill.room.is_none())
+            && self.draft.values.is_none()
+            && !matches!(self.input, Input::Linking(_))
+        {
+            let shape = [&[0], self.row_shape()].concat();
+            let room = self.on_disk(self.order.dtype, self.draft_reach().len(), &shape);
+            self.spill.iter_mut().zip([room]).for_each(|(spill, room)| spill.room = room);
+        }
+        self.has_begun
+    }
+
+    /// The rows that a draft which begins now can come to hold as many of.
+    fn draft_reach(&self) -> Range<usize> {
+        let most_rows = self.rows_in(self.part_bytes) + self.rows_in(SLICE_BYTES);
+        self.next_row..self.order.rows.end.min(self.next_row + most_rows)
+    }
+
+    /// How many rows of its file it reads at a time.
+    fn rows_a_read(&self) -> usize {
+        self.rows_in(if self.is_spilled() { SPILLED_MEMORY_BYTES } else { self.part_bytes })
+    }
+
+    /// About the most that it holds in memory at once: some of the source, a draft, and the parts that are being written.
     pub(super) fn buffer_bytes(&self) -> usize {
         let rows = self.order.rows.len();
         let read_rows = match &self.order.from {
+            _ if self.is_spilled() => return SPILLED_MEMORY_BYTES,
             ImportFrom::Checkpoint(recipe) => window_rows(recipe, self.part_bytes),
             ImportFrom::File { .. } => self.rows_in(self.part_bytes),
             ImportFrom::Parts(_) => return 0,
@@ -255,7 +317,7 @@ impl Import {
         self.input = match outcome.and_then(unchanged) {
             Ok(rows) => {
                 self.has_news = true;
-                let is_last = rows.rows() < self.rows_in(self.part_bytes);
+                let is_last = rows.rows() < self.rows_a_read();
                 Input::Held { rows, is_last }
             }
             Err(error) => {
@@ -314,7 +376,9 @@ impl Import {
         outputs: &mut Vec<TaskOutput>,
     ) -> Poll<Result<ChoreOutput, ChoreError>> {
         if let Some(failure) = self.failure.take() {
-            self.has_begun &= !std::mem::take(&mut self.has_file_failed);
+            if std::mem::take(&mut self.has_file_failed) {
+                (self.spill, self.has_begun) = (None, false);
+            }
             return Poll::Ready(Err(failure));
         }
         self.has_begun = true;
@@ -333,13 +397,26 @@ impl Import {
             }
             Input::Unread if let ImportFrom::Checkpoint(recipe) = &self.order.from => {
                 let rows = self.next_source_rows(window_rows(recipe, self.part_bytes));
-                self.input = Input::Loading(Box::new(Load::new(narrowed(recipe, rows))?));
+                let window = narrowed(recipe, rows);
+                let load = match self.is_spilled() {
+                    false => Load::new(window)?,
+                    true => match self.on_disk(window.dtype, window.rows.len(), &window.shape) {
+                        Some(value) => Load::over(window, value),
+                        None => return Poll::Pending,
+                    },
+                };
+                self.input = Input::Loading(Box::new(load));
             }
             Input::Unread => {
-                outputs.push(self.read_of(job, self.rows_in(self.part_bytes)));
+                outputs.push(self.read_of(job, self.rows_a_read()));
                 self.input = Input::Reading;
             }
-            Input::Held { .. } if self.unwritten.len() < self.most_unwritten => self.copy_slice()?,
+            Input::Held { .. } if self.unwritten.len() < self.most_unwritten => {
+                if !self.reserve_draft() {
+                    return Poll::Pending;
+                }
+                self.copy_slice()?;
+            }
             Input::Exhausted if self.unwritten.is_empty() => {
                 self.written.sort_by_key(|part| part.span.start);
                 let parts = std::mem::take(&mut self.written);
@@ -414,12 +491,8 @@ impl Import {
             let mut wanted = base.clone();
             wanted.make_exclusive().map_err(invalid)?;
             fit.overlay_rows(&source, wanted.bytes_mut(), self.row_shape());
-            let most_rows = self.rows_in(self.part_bytes) + self.rows_in(SLICE_BYTES);
-            self.draft.add(
-                self.next_row..self.order.rows.end.min(self.next_row + most_rows),
-                &base,
-                &wanted,
-            )?;
+            let reach = self.draft_reach();
+            self.draft.add(reach, &base, &wanted, || self.spill.as_mut()?.room.take())?;
         }
         // Rows that need no writing are progress too.
         self.has_news |= self.next_row % self.rows_in(self.part_bytes) < count;
@@ -429,7 +502,8 @@ impl Import {
         } else if !is_last && self.next_row < self.order.rows.end {
             self.input = Input::Unread;
         }
-        if self.draft.bytes() >= self.part_bytes || matches!(self.input, Input::Exhausted) {
+        let has_most_ids = self.is_spilled() && self.draft.ids.len() * ID_BYTES >= SPILLED_MEMORY_BYTES;
+        if self.draft.bytes() >= self.part_bytes || has_most_ids || matches!(self.input, Input::Exhausted) {
             let draft = std::mem::take(&mut self.draft);
             if let Some((first_row, piece)) = draft.finish()? {
                 self.unwritten.insert(first_row, piece);
@@ -467,8 +541,15 @@ impl Draft {
         self.count * self.values.as_ref().map_or(0, Tensor::row_bytes) + self.ids.len() * ID_BYTES
     }
 
-    /// Takes the first rows of `reach`, which has as many as a draft that begins now can come to hold.
-    fn add(&mut self, reach: Range<usize>, base: &Tensor, wanted: &Tensor) -> Result<(), ChoreError> {
+    /// Takes the first rows of `reach`, which has as many as a draft that begins now can come to hold. Those go to the `room`, if
+    /// there is one.
+    fn add(
+        &mut self,
+        reach: Range<usize>,
+        base: &Tensor,
+        wanted: &Tensor,
+        mut room: impl FnMut() -> Option<Tensor>,
+    ) -> Result<(), ChoreError> {
         let width = wanted.row_bytes().max(1);
         let rows = || {
             (reach.start as i64..)
@@ -484,7 +565,8 @@ impl Draft {
                 none => {
                     self.first_row = id as usize;
                     let shape = [&[reach.len()], wanted.row_shape()].concat();
-                    none.insert(Tensor::private(wanted.dtype(), &shape).map_err(invalid)?)
+                    let values = room().map_or_else(|| Tensor::private(wanted.dtype(), &shape), Ok);
+                    none.insert(values.map_err(invalid)?)
                 }
             };
             values.bytes_mut()[self.count * width..][..width].copy_from_slice(row);

@@ -54,19 +54,26 @@ pub(super) struct Load {
     untold_bytes: usize,
 }
 
+fn bytes_to_read(recipe: &Recipe) -> u64 {
+    recipe.source.parts.iter().chain(&recipe.saved).map(|part| part.bytes).sum()
+}
+
 impl Load {
     pub(super) fn new(recipe: Recipe) -> Result<Self, ChoreError> {
         let mut shape = recipe.shape.clone();
         shape.first_mut().into_iter().for_each(|length| *length = recipe.rows.len());
-        let to_read: u64 = recipe.source.parts.iter().chain(&recipe.saved).map(|part| part.bytes).sum();
-        let is_mostly_read =
-            Tensor::bytes_for(recipe.dtype, &shape).is_ok_and(|bytes| to_read >= bytes as u64 / 2);
+        let is_mostly_read = Tensor::bytes_for(recipe.dtype, &shape)
+            .is_ok_and(|bytes| bytes_to_read(&recipe) >= bytes as u64 / 2);
         let value = match recipe.is_sparse {
             true => Packing::empty(recipe.dtype, &shape[1..]),
             false if is_mostly_read => Tensor::prefaulted(recipe.dtype, &shape),
             false => Tensor::private(recipe.dtype, &shape),
         };
-        let value = value.map_err(invalid)?;
+        Ok(Self::over(recipe, value.map_err(invalid)?))
+    }
+
+    /// Lays the rows down in `value`, which is all zeroes.
+    pub(super) fn over(recipe: Recipe, value: Tensor) -> Self {
         let (mut unfilled, mut covered): (Vec<_>, _) =
             (recipe.implicit.iter().rev().cloned().collect(), Vec::new());
         if recipe.is_sparse || recipe.source.init.is_zero() && !recipe.source.parts.is_empty() {
@@ -75,8 +82,8 @@ impl Load {
         }
         let to_fill = unfilled.iter().map(|rows| (rows.len() * value.row_bytes()) as u64);
         let (arrived, failed) = Default::default();
-        Ok(Self {
-            total_bytes: to_fill.sum::<u64>() + to_read,
+        Self {
+            total_bytes: to_fill.sum::<u64>() + bytes_to_read(&recipe),
             written: Bitmap::new(recipe.rows.len(), value.row_bytes()),
             recipe,
             value,
@@ -88,7 +95,7 @@ impl Load {
             failed,
             done_bytes: 0,
             untold_bytes: 0,
-        })
+        }
     }
 
     /// Whether this recipe would have it do just what it is doing.

@@ -256,12 +256,12 @@ impl Task {
             .map(|due| due.saturating_sub(self.now()))
     }
 
-    /// Writes again those parts of small saves that the store is late with, and begins the saves that wait behind others' late writes.
+    /// Writes again those parts of small saves that the store is late with, and begins the saves and imports that wait behind others' late writes.
     pub fn pass_late_writes(&mut self) {
         if self.late_write_delay() != Some(Duration::ZERO) {
             return;
         }
-        self.chores.begin_overdue_saves(self.now(), &self.shards, &self.executor);
+        self.chores.begin_overdue(self.now(), &self.shards, &self.executor);
         self.late_writes.keep_only(|id| self.chores.is_for_small_save(id));
         let repeats = self.late_writes.repeat(self.now(), |first| {
             self.repeats += 1;
@@ -399,7 +399,9 @@ impl Task {
         self.catch_up();
         self.advance_undoing();
         let earlier = self.outputs.len();
-        if let Some((workspace, shard, version)) = self.chores.advance(&mut self.shards, &mut self.outputs) {
+        if let Some((workspace, shard, version)) =
+            self.chores.advance(self.now(), &mut self.shards, &mut self.outputs)
+        {
             self.executor.version_arrived(workspace, shard, version);
         }
         for output in &self.outputs[earlier..] {

@@ -1,4 +1,4 @@
-"""An open bug of reads that go by way of a task's disk."""
+"""Reads that would go by way of a task's disk, if that had room."""
 
 import contextlib
 import os
@@ -6,14 +6,11 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from known_issues import expect_fixed, known_issue
-
 import stepwise as sw
 from harness.seaweed import Seaweed
 from harness.slow_relay import SlowRelay
 
 
-@known_issue("recovery_on_a_slow_store_fails_without_a_temporary_folder")
 def test_reads_that_cannot_spill_wait_for_memory(tmp_path, monkeypatch):
     with contextlib.ExitStack() as stack:
         server = Seaweed(tmp_path / "s3")
@@ -36,6 +33,4 @@ def test_reads_that_cannot_spill_wait_for_memory(tmp_path, monkeypatch):
         os.kill(cluster.nodes("parameter")[0].pid, signal.SIGKILL)
         with ThreadPoolExecutor(len(sessions)) as pool:
             reads = [pool.submit(session.read, "v") for session in sessions]
-    errors = [read.exception() for read in reads if read.exception()]
-    assert all((read.result() == 1).all() for read in reads if not read.exception())
-    expect_fixed(not errors, repr(errors[:1]))
+    assert all((read.result() == 1).all() for read in reads)
