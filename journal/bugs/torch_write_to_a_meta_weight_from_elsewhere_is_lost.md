@@ -6,4 +6,6 @@
 
 **A second attempt, and why none can succeed.** We compared two meta tables, one with `weight.data.normal_(std=7)`. They agreed in the version of the weight and of its `.data`, the use counts of the tensor and its storage, their attributes, their referrers and the pickle's length. The write did not advance the generator either. `load` is given the same object in both cases, so it must refuse both or neither. To watch PyTorch from the time that Stepwise is imported would slow every operation of the process, and still miss a write from before the import.
 
+**A third look.** `load` could search more code for such a write: every function in the process, or a notebook's history. That cannot tell which module a line wrote to. One `p.data.normal_()` for any other model would then refuse every meta table.
+
 **Test.** `test_a_write_to_a_meta_weight_is_kept_or_refused` in `tests/with_torch/test_open_bugs.py`.

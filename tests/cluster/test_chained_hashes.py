@@ -167,3 +167,42 @@ def test_a_feature_may_join_a_table_at_an_offset_of_its_own(path):
         before = look_up(session, path, "one", 1000, 100, lambda a, _: a + 7)
         after = look_up(session, path, "two", 1000, 100, lambda a, b: sw.stack([a + 3, b + 500]) + 4)
         assert after[0] == before
+
+
+def feed(session, rows, ids, init=None):
+    table = (g := sw.Graph(init=init)).variable("table", (rows,), init=sw.init.normal())
+    fed = sw.data.hash_ids([f"a{n}" for n in range(40)], 50)
+    return session.compile(table[ids(g.input("ids", (None,), "int64"))]).run({"ids": fed}).value.tolist()
+
+
+@pytest.mark.parametrize(
+    "ids",
+    [
+        lambda ids, rows: ids[(sw.arange(sw.size(ids, 0)) + 1) % (rows // 2)],
+        lambda ids, rows: sw.stack([ids, (ids + sw.random.integers(sw.shape(ids), 1, rows, seed=1)) % rows]),
+    ],
+    ids=["in a batch", "among the rows"],
+)
+def test_a_remainder_that_picks_negatives_is_no_hash(ids):
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        feed(monday, 50, lambda it: ids(it, 50))
+        monday.save()
+        feed(tuesday, 60, lambda it: ids(it, 60), sw.init.warm("monday", moved={"table": "append"}))
+
+
+def test_nor_is_a_guard_on_ids_that_are_fed_as_the_column_hashes_them(path):
+    with sw.serial() as session:
+        before = look_up(session, path, "one", 50, 50, lambda a, _: a % 50)
+        assert sorted(feed(session, 50, lambda it: it % 50)) == sorted(before)
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            feed(session, 50, lambda it: it % 49)
+
+
+def test_a_pattern_of_moves_may_match_a_scalar():
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        monday.write(sw.Graph().variable("temperature", ()), 2)
+        monday.save()
+        assert (
+            tuesday.read(sw.Graph(init=sw.init.warm("monday", moved={"*": 0})).variable("temperature", ()))
+            == 2
+        )

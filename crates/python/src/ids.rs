@@ -38,26 +38,20 @@ pub struct Sources(
 pub fn sources(graph: &Graph, table: VariableRef, names: &BTreeMap<Key, String>, reach: Reach) -> Sources {
     let Sources(mut has_hash, mut moduli, mut named, mut integers) = Sources::default();
     let mut pending =
-        Vec::from_iter(row_ids(graph, table, reach).into_iter().map(|it| (it, Columns::new(), 0)));
-    let mut seen = BTreeSet::new();
-    while let Some((value, columns, offset)) = pending.pop() {
+        Vec::from_iter(row_ids(graph, table, reach).into_iter().map(|it| (it, Columns::new(), 0, true)));
+    let (mut seen, mut plain, mut remainders) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    while let Some((value, columns, offset, is_plain)) = pending.pop() {
         let (node, dtype) = (graph.node(value.node), graph.type_of(value).dtype);
         let key = (value.node.0, value.output);
         let is_followed = dtype.is_integer() || reach.indirectly && dtype != DType::Bool;
-        if !is_followed || !seen.insert((key, columns.clone(), offset)) {
+        if !is_followed || !seen.insert((key, columns.clone(), offset, is_plain)) {
             continue;
         }
         integers.extend(dtype.is_integer().then_some(key));
         named.extend(names.contains_key(&key).then_some((key, offset)));
+        plain.extend(is_plain.then_some((key, offset)));
         let counts = counts(graph, value, reach);
-        if let Some((reduced, counts)) = &counts {
-            let is_bare = name(graph, *reduced) != "hash";
-            let (hashed, is_of_named) = recipe(graph, *reduced, names);
-            // Of several sizes, most are other tables'.
-            if !is_bare || is_of_named && counts.len() == 1 {
-                moduli.extend(counts.iter().map(|&it| (it, hashed.clone(), is_bare, offset)));
-            }
-        }
+        remainders.extend(counts.clone().map(|(x, counts)| (x.node.0, x.output, counts, offset)));
         let is_hash = name(graph, value) == "hash";
         has_hash |= is_hash;
         let is_opaque = matches!(
@@ -74,10 +68,25 @@ pub fn sources(graph: &Graph, table: VariableRef, names: &BTreeMap<Key, String>,
             true => vec![(columns, 0)],
             false => shifted(graph, value, columns, offset),
         };
+        let is_shift = matches!(name(graph, value), "add" | "sub")
+            && node.inputs.iter().any(|&it| numbers(graph, it).is_some());
+        let is_plain =
+            is_plain && (is_shift || !matches!(node.op, Op::Pure(Pure::Unary(_) | Pure::Binary(_))));
         for (columns, offset) in shifts {
-            pending.extend(
-                columns::sources(graph, value, &columns).into_iter().map(|(it, own)| (it, own, offset)),
-            );
+            let sources = columns::sources(graph, value, &columns);
+            pending.extend(sources.into_iter().map(|(it, own)| (it, own, offset, is_plain)));
+        }
+    }
+    for (node, output, counts, offset) in remainders {
+        let x = Value { node: NodeId(node), output };
+        let is_bare = name(graph, x) != "hash";
+        // Of several sizes, most are other tables'. Beside a lookup by the plain ids, a remainder only picks among them.
+        let is_own = |roots: Vec<Key>| {
+            counts.len() == 1 && !roots.is_empty() && !roots.iter().any(|&it| plain.contains(&(it, offset)))
+        };
+        if !is_bare || is_own(named_roots(graph, x, names)) {
+            let of = recipe(graph, x, names);
+            moduli.extend(counts.iter().map(|&it| (it, of.clone(), is_bare, offset)));
         }
     }
     Sources(has_hash, moduli, named, integers)
@@ -178,9 +187,8 @@ fn row_ids(graph: &Graph, variable: VariableRef, reach: Reach) -> Vec<Value> {
     ids
 }
 
-/// Spells out how a value is computed from named ones, in a way that does not depend on the rest of the graph, and says
-/// whether there are any.
-fn recipe(graph: &Graph, value: Value, names: &BTreeMap<Key, String>) -> (String, bool) {
+/// Spells out how a value is computed from named ones, in a way that does not depend on the rest of the graph.
+fn recipe(graph: &Graph, value: Value, names: &BTreeMap<Key, String>) -> String {
     let (mut pending, mut seen, mut words) = (vec![value], BTreeSet::new(), Vec::new());
     while let Some(Value { node: id, output }) = pending.pop() {
         let node = graph.node(id);
@@ -196,5 +204,19 @@ fn recipe(graph: &Graph, value: Value, names: &BTreeMap<Key, String>) -> (String
             pending.extend(&node.inputs);
         }
     }
-    (words.join(" "), names.values().any(|name| words.contains(name)))
+    words.join(" ")
+}
+
+/// The named values that one is computed from, but for those that only give it a length or random numbers.
+fn named_roots(graph: &Graph, value: Value, names: &BTreeMap<Key, String>) -> Vec<Key> {
+    let (mut pending, mut seen) = (vec![value], BTreeSet::new());
+    while let Some(value @ Value { node, output }) = pending.pop() {
+        let is_end = names.contains_key(&(node.0, output))
+            || matches!(graph.node(node).op, Op::Pure(Pure::Dim { .. }))
+            || name(graph, value).starts_with("random_");
+        if seen.insert((node.0, output)) && !is_end {
+            pending.extend(&graph.node(node).inputs);
+        }
+    }
+    seen.into_iter().filter(|it| names.contains_key(it)).collect()
 }

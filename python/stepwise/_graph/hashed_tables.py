@@ -67,6 +67,8 @@ class _Record(NamedTuple):
     hashes: list[Hash]
     feature: str | None = None
     is_absolute: bool = False
+    is_fed: bool = False
+    """Whether its ids may have been hashed outside the graph, so that a remainder may be only a guard."""
 
     @property
     def rows(self) -> int:
@@ -76,7 +78,7 @@ class _Record(NamedTuple):
 
 def hashes_of(table: Variable) -> tuple[bool, set[Hash]]:
     """Whether a table's ids are hashed, and in which ways, as far as the graph shows."""
-    is_hashed, features = _features(table, by_source=False)
+    is_hashed, features = _features(table, by_source=False) if table.ndim else (False, set())
     return is_hashed, {it for _, it in features}
 
 
@@ -157,7 +159,9 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
             continue
         hashes, before = _fitting(table, hashes_of(table)[1]), _earlier_hashes(table)
         if hashes or before:
-            tables[table.name + RECORD] = _Record(table, hashes)
+            tables[table.name + RECORD] = _Record(
+                table, hashes, is_fed=not before and "read_batch" not in operations
+            )
         if before:
             earlier[table.name + _EARLIER] = _Record(table, before, is_absolute=True)
         earlier |= _offset_records(table) if hashes else {}
@@ -268,8 +272,9 @@ def _compare(
 
     recorded = session._with_snapshot(read)
     for name, before in recorded.items():
-        table, hashes, feature, _ = wanted[name]
-        if not set(hashes).issubset(before):
+        table, hashes, feature, _, is_fed = wanted[name]
+        guards = [Hash(it.buckets, 0, False, True) for it in before if it.is_column and is_fed]
+        if not set(hashes).issubset(before + guards):
             listed = " and ".join(map(str, before)) or "other ids"
             which = f" of {feature!r:.80}" if feature else ""
             raise graph_error(
