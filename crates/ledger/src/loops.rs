@@ -18,7 +18,7 @@ pub struct Loops {
     /// Writes may have gone unrecorded beside any loop whose prefix begins with one of these.
     #[serde(default)]
     pub forgotten: BTreeSet<String>,
-    /// For the unended and the forgotten loops that have a callback, how many batches that has been given.
+    /// How many batches each loop's callback has been given. It stays until the loop or its run ends, even if the loop is forgotten.
     #[serde(default)]
     pub reported: BTreeMap<String, u64>,
 }

@@ -23,24 +23,28 @@ class Callback:
         """Whether a later program may have to go on from where it has come."""
         self._next: int | None = None
         """The first batch that is yet to be reported, once that is known."""
+        self.leaves_batches = False
+        """Whether some beyond this call's end have committed, and are still to be reported by a later one."""
 
-    def catch_up(self, known: KnownLoops, done: int) -> None:
-        """Reports those of the first `done` batches that no call of the loop has."""
-        recorded = known.reported.get(self._prefix)
-        if self._on_result is None:
-            if recorded is not None or self._prefix in self._session._notes.reported:
-                self._record(None)
-            return
+    def catch_up(self, known: KnownLoops, done: int, end: float) -> None:
+        """Reports those of the first `done` batches that no call of the loop has, up to this call's `end`."""
+        recorded, own = known.reported.get(self._prefix), self._session._notes.reported.get(self._prefix)
         if self._next is None:
-            own = self._session._notes.reported.get(self._prefix)
             if recorded is not None:
                 self._next = max(recorded, own or 0)
             else:
                 # Another session of the run may have ended the loop since.
                 self._next = done if own is None or self._session._shares_run else own
-        self._record(first := min(self._next, done))
-        for index in range(first, done):
-            self.report(index, self._result_of(index))
+        first, last = min(self._next, done), int(min(done, end))
+        self.leaves_batches = max(first, last) < done
+        if self._on_result is not None:
+            self._record(first)
+            for index in range(first, last):
+                self.report(index, self._result_of(index))
+        elif recorded is not None or own is not None:
+            self._record(max(first, last) if self.leaves_batches else None)
+        else:
+            self._next = None
 
     def report(self, index: int, result: Result | None) -> None:
         """For a batch that has committed or been skipped. It has no result if a fault has lost that."""

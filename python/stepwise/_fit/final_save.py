@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import warnings
+
 from stepwise._fit.keys import is_own
 from stepwise._session.base import Session, checked_name
 from stepwise._session.records import Checkpoint
@@ -16,7 +18,7 @@ class FinalSave:
         self._name = None if name is None else checked_name(name)
         self._has_trained = False
         self._taken = None if name is None else next(iter(self._kept()), None)
-        if self._taken is not None and self._earlier_end() is None:
+        if self._taken is not None and not self._earlier_ends():
             raise self._refusal(self._taken)
 
     def has_ended(self) -> bool:
@@ -37,11 +39,18 @@ class FinalSave:
         self._has_trained = True
 
     def __call__(self) -> Checkpoint:
-        if (self._name is not None or not self._has_trained) and self._earlier_end() is not None:
+        if (self._name is not None or not self._has_trained) and self._earlier_ends():
             # This shows that the store has it, and mends it if it is the last. It pushes no loop's end out.
             self._session.save()
-            if (earlier := self._earlier_end()) is not None:
-                return earlier if self._name is None else self._session.keep(earlier, self._name)
+            for earlier in self._earlier_ends():
+                if self._name is not None:
+                    return self._session.keep(earlier, self._name)
+                try:
+                    self._session._check_checkpoint(earlier.id)
+                    return earlier
+                except CheckpointError as error:
+                    message = f"a later checkpoint stands in for the loop's final save: {error}"
+                    warnings.warn(message, RuntimeWarning, stacklevel=1)
         if self._name is None:
             return self._session._save_loop_end()
         try:
@@ -64,9 +73,9 @@ class FinalSave:
         checkpoints = self._session.checkpoints()
         return [it for it in checkpoints if (it.ends_loop if self._name is None else self._name in it.names)]
 
-    def _earlier_end(self) -> Checkpoint | None:
-        """The first of those that holds all of the loop's steps that stand, if there are any such steps."""
+    def _earlier_ends(self) -> list[Checkpoint]:
+        """Those of them that hold all of the loop's steps that stand, if there are any such steps."""
         history = self._session.history() if (kept := self._kept()) else []
         last = next((it.step for it in reversed(history) if is_own(it.key, self._prefix)), None)
         holding = {it.step for it in history if last is not None and it.step >= last}
-        return next((it for it in kept if it.step in holding), None)
+        return [it for it in kept if it.step in holding]

@@ -83,7 +83,8 @@ def fit(
         on_result: Called with each batch's index and result, in order; and again if it is run again, or if
             the call itself raised an error that the loop retries. A loop that resumes first calls it for the
             batches that had committed and were not known to have been reported, so it can be called twice
-            for the last of them. If a fault loses a result, `fit` raises `ResultExpired`.
+            for the last of them. Those beyond `steps` are left to a later call. If a fault loses a result,
+            `fit` raises `ResultExpired`.
         progress: Whether to show a progress bar. By default it shows on a terminal.
         logdir: A folder for TensorBoard. Every scalar that the step fetches is written there, after the
             points of earlier loops.

@@ -102,7 +102,7 @@ class Loop:
         try:
             self._run_to_end()
         except BaseException:
-            if self.on_result is not None:
+            if self.prefix in session._notes.reported:
                 session._notes.unreported[self.prefix] = self.submitter.unreported
             session._notes.interrupted[self.prefix] = max(
                 progress.owed, progress.may_owe, progress.reached or 0
@@ -110,7 +110,10 @@ class Loop:
             session._interrupt_loop(self.prefix)
             raise
         session._notes.interrupted.pop(self.prefix, None)
-        session._notes.reported.pop(self.prefix, None)
+        if self.callback.leaves_batches:
+            session._notes.unreported[self.prefix] = self.submitter.unreported
+        else:
+            session._notes.reported.pop(self.prefix, None)
         self.report.skipped_batches = self.skips.before(progress.done)
         self.report.steps = progress.done - self.report.skipped
         self.report.saves, self.report.checkpoint = self.saver.count, self.saver.last
@@ -149,7 +152,7 @@ class Loop:
         try:
             self.recovery.recover()
             if self.recovery.fatal is None and self.progress.done >= self.batches.first:
-                self.callback.catch_up(self.recovery.others.known, self.progress.done)
+                self.callback.catch_up(self.recovery.others.known, self.progress.done, self.progress.end)
                 self._train()
                 # A call that finds the loop beyond its own end leaves that to the call which took it there.
                 if self.progress.done <= self.progress.end:
@@ -157,7 +160,8 @@ class Loop:
                 self.submitter.check_heard()
                 self.saver.finish()
                 self.submitter.check_heard()
-                self.step.session._set_loop(self.prefix, {"Ended": self.submitter.last_step})
+                last_step, is_left = self.submitter.last_step, self.callback.leaves_batches
+                self.step.session._set_loop(self.prefix, "Interrupted" if is_left else {"Ended": last_step})
                 self.submitter.check_heard()
             return True
         except StepsLost as error:

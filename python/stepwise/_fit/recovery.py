@@ -117,8 +117,9 @@ class Recovery:
         if refusal is not None and not start.is_overtaken(history):
             raise refusal
         if self.unacknowledged is not None:
-            self.fatal = self._why_beyond_repair(start, history, self.unacknowledged.losses)
-            if self.fatal is not None:
+            if fatal := self._why_beyond_repair(start, history, self.unacknowledged.losses):
+                self._check_for_later_losses(self.unacknowledged.losses)
+                self.fatal = fatal
                 return
             start.accept(self.unacknowledged)
             losses, self.unacknowledged = self.unacknowledged.losses, None
@@ -175,30 +176,37 @@ class Recovery:
                 return history
             time.sleep(RECONNECTION_POLL_SECONDS)
 
+    def _check_for_later_losses(self, known: list[Loss]) -> None:
+        """The history may show a rollback that the loop has yet to hear of, and that is the one to blame."""
+        newest = max(loss.generation for loss in known)
+        if later := [loss for loss in self.step.session.losses() if loss.generation > newest]:
+            raise StepsLost("the workspace has rolled back again", known + later)
+
     def _why_beyond_repair(self, start: Start, history: list[Commit], losses: list[Loss]) -> str | None:
         """None if running this call's batches again makes up for these losses, so that it may accept them."""
-        last, notes = losses[-1], self.step.session._notes
+        deepest, notes = min(losses, key=lambda loss: loss.restored_step), self.step.session._notes
         rollback, verb = (
-            f"a rollback to step {last.restored_step}",
-            "undid" if last.exact else "may have undone",
+            f"a rollback to step {deepest.restored_step}",
+            "undid" if deepest.exact else "may have undone",
         )
         if start.is_lost(history, losses, is_under_way=self.progress.furthest > 0):
             return (
-                f"{rollback} {verb} steps from before this loop, which it cannot run again: {last.reason}. "
-                "Call session.acknowledge(error), and repeat them"
+                f"{rollback} {verb} steps from before this loop, which it cannot run again: "
+                f"{deepest.reason}. Call session.acknowledge(error), and repeat them"
             )
-        if names := [name for loss in losses for name in loss.undone_drops]:
+        for loss in (it for it in losses if it.undone_drops):
             return (
-                f"{rollback} undid the drop of {names[0]!r}, so an older variable may have that name again: "
-                f"{last.reason}. Call session.acknowledge(error), and drop it again"
+                f"a rollback to step {loss.restored_step} undid the drop of {loss.undone_drops[0]!r}, so an "
+                f"older variable may have that name again: {loss.reason}. Call session.acknowledge(error), "
+                "and drop it again"
             )
         had_ended = self.progress.reached is None and self._standing(history) >= self._limit()
         undone = self.others.find_undone(history, losses, had_ended)
         if undone := undone or self.others.find_orphaned(history, losses):
-            notes.refused[self.prefix] = last.generation
+            notes.refused[self.prefix] = losses[-1].generation
             return (
                 f"{rollback} {undone}. It is not this loop's, so the loop cannot run it again: "
-                f"{last.reason}. Call session.acknowledge(error), and see that such steps are repeated"
+                f"{deepest.reason}. Call session.acknowledge(error), and see that such steps are repeated"
             )
         self.progress.may_owe = start.earlier_end(losses)
         owed = max(self.progress.owed, self.progress.may_owe)
@@ -207,7 +215,7 @@ class Recovery:
         ):
             return (
                 f"{rollback} {verb} batches up to {owed - 1}, which are past the end of this call: "
-                f"{last.reason}. Ask for at least {owed} batches, or call session.acknowledge(error)"
+                f"{deepest.reason}. Ask for at least {owed} batches, or call session.acknowledge(error)"
             )
         return None
 

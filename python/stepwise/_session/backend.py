@@ -86,6 +86,9 @@ class Backend(ABC):
     def _last_loop(self) -> BegunLoop | None:
         return None
 
+    def _check_checkpoint(self, checkpoint: str) -> None:  # noqa: B027
+        """Raises `CheckpointError` if the store lacks a part of it, or one is known to be damaged."""
+
     def _set_loop(self, prefix: str, state: LoopState) -> None:  # noqa: B027
         """Tells the leader how a loop stands, so that a loss can say if it has undone a write beside it."""
 

@@ -325,8 +325,31 @@ class Session(Backend):
         table = table.weight if isinstance(table, KeyedEmbedding) else table
         running.check_change(self, name_of(table), "grown")
         variables = growth.without_other_weights(self.variables(), table)
-        record = name_of(table) + hashed_tables.RECORD
         info = find(variables, name_of(table))
+        try:
+            self._grow_and_save(table, info, variables, factor, reserve)
+        except StepsLost:
+            # The loss is of later steps, so it is left to the loop that can run them again.
+            if not self._has_saved_growth(table, info, factor):
+                raise
+
+    def _has_saved_growth(self, table: Variable | str, info: VariableInfo, factor: int) -> bool:
+        """Whether it had grown so before this call, with any reserve, and the last checkpoint has that."""
+        if isinstance(table, str) or factor == 1 or table.shape[1:] != info.shape[1:]:
+            return False
+        repeated, rest = divmod(info.shape[0] - table.shape[0], factor - 1)
+        saved = {it.name: it.shape for it in self.saved_variables()} if self.checkpoints() else {}
+        return 0 < repeated <= table.shape[0] and not rest and saved.get(info.name) == info.shape
+
+    def _grow_and_save(
+        self,
+        table: Variable | str,
+        info: VariableInfo,
+        variables: list[VariableInfo],
+        factor: int,
+        reserve: int | None,
+    ) -> None:
+        record = info.name + hashed_tables.RECORD
         hashes = self.read(record) if any(it.name == record for it in variables) else None
         wanted = growth.plan(info, variables, factor, growth.reserve_of(info, hashes, reserve))
         if isinstance(table, Variable) and table.shape != info.shape:

@@ -153,6 +153,10 @@ def name_checkpoint(connection: Connection, checkpoint: str, name: str, *, repla
     return Checkpoint.from_wire(connection.call(request))
 
 
+def check_checkpoint(connection: Connection, checkpoint: str) -> None:
+    connection.call({"CheckCheckpoint": checkpoint})
+
+
 def release_checkpoint(connection: Connection, checkpoint: str) -> None:
     connection.call({"ReleaseCheckpoint": checkpoint})
 

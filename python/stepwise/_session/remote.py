@@ -185,6 +185,11 @@ class RemoteSession(Session):
     def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint:
         return control.name_checkpoint(self._connection, checkpoint, name, replace=replace)
 
+    def _check_checkpoint(self, checkpoint: str) -> None:
+        # A leader from before protocol 13 does not know that request.
+        with contextlib.suppress(InvalidRequest):
+            control.check_checkpoint(self._connection, checkpoint)
+
     def _release_checkpoint(self, checkpoint: str) -> None:
         control.release_checkpoint(self._connection, checkpoint)
 

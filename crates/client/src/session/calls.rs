@@ -121,6 +121,8 @@ struct Streak {
     number: u64,
     /// Its earliest step to have failed for the cluster's reasons.
     broken_by: Option<(CallId, Error)>,
+    /// All that have failed so. A step that fails by its own fault tells the caller nothing of the break.
+    failed: BTreeSet<CallId>,
 }
 
 #[derive(Debug)]
@@ -337,6 +339,7 @@ impl Calls {
         self.last = self.last.next();
         let cause = Error::Unavailable("an earlier step of the session could not be compiled".into());
         self.streak.broken_by.get_or_insert((self.last, cause));
+        self.streak.failed.insert(self.last);
         self.last
     }
 
@@ -372,11 +375,16 @@ impl Calls {
         self.interrupted = self.interrupted.into_iter().chain(began).min();
     }
 
-    /// Starts a new streak if the one that `failed` belongs to is the current one, and broken.
+    /// Starts a new streak if this step is among those that have broken the current one.
     pub(super) fn notice(&mut self, failed: CallId) {
-        // An earlier step that failed by its own fault tells the caller nothing of the break.
-        if self.streak.broken_by.as_ref().is_some_and(|(first, _)| failed >= *first) {
-            self.streak = Streak { number: self.streak.number + 1, broken_by: None };
+        if self.streak.failed.contains(&failed) {
+            self.leave_broken_streak();
+        }
+    }
+
+    pub(super) fn leave_broken_streak(&mut self) {
+        if self.streak.broken_by.is_some() {
+            self.streak = Streak { number: self.streak.number + 1, ..Streak::default() };
         }
     }
 
@@ -523,8 +531,11 @@ impl Calls {
         {
             self.doom_followers(id, step.streak);
             let is_first = self.streak.broken_by.as_ref().is_none_or(|(first, _)| id < *first);
-            if step.streak == self.streak.number && is_first {
-                self.streak.broken_by = Some((id, error.clone()));
+            if step.streak == self.streak.number {
+                self.streak.failed.insert(id);
+                if is_first {
+                    self.streak.broken_by = Some((id, error.clone()));
+                }
             }
         }
         self.finished.push_back((id, outcome));

@@ -130,7 +130,7 @@ impl Session {
     /// [`Request::Pin`] is taken for that if it comes at once, and goes on with what is left of the reader's patience.
     pub fn call(&mut self, now: Duration, request: Request) -> CallId {
         if matches!(request, Request::Acknowledge(_)) {
-            self.calls.notice(self.calls.next_id());
+            self.calls.leave_broken_streak();
         }
         self.begin(now, |calls| calls.add(now, request))
     }

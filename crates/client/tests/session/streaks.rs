@@ -24,6 +24,17 @@ fn no_step_overtakes_a_failure_that_the_caller_has_not_seen() {
 }
 
 #[test]
+fn a_look_at_a_later_steps_own_failure_lets_nothing_overtake_an_earlier_one() {
+    let mut world = World::new();
+    let (first, cancelled) = (world.submit("x"), world.submit("y"));
+    world.answer(cancelled, Err(Error::Cancelled));
+    world.answer(first, unavailable());
+    world.session.notice(cancelled);
+    world.submit("z");
+    assert_eq!(world.transcript().last().unwrap(), "z in streak 0");
+}
+
+#[test]
 fn a_retry_in_a_broken_streak_is_answered_from_its_key() {
     let mut world = World::new();
     let other = world.submit("other");

@@ -72,7 +72,7 @@ impl Coordinator {
         let most = if user.is_some() { self.cx.limit(user.as_deref(), Limit::Connections) } else { u64::MAX };
         let exceeded = Limit::Connections.check(others.count() as u64 + 1, most).err();
         let excess = exceeded.map(|exceeded| (exceeded, self.cx.now + TIME_TO_BE_TOLD));
-        self.clients.insert(connection, Client::new(user, Access { excess }));
+        self.clients.insert(connection, Client::new(user, Access { excess }, self.cx.ledger.serial));
     }
 
     /// Checks that a workspace is the one that an `Open` means.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use stepwise_ledger::manifest::Serial;
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::{CallId, Open, Request, SessionId, Subject};
 use stepwise_protocol::limits::Exceeded;
@@ -33,10 +34,12 @@ pub(crate) struct Client {
     pub(super) overtaken: BTreeSet<Setting>,
     /// When its last request came.
     pub heard_at: Duration,
+    /// The ledger's serial number when it was made.
+    pub(super) made_after: Serial,
 }
 
 impl Client {
-    pub fn new(user: Option<String>, access: Access) -> Self {
+    pub fn new(user: Option<String>, access: Access, made_after: Serial) -> Self {
         Self {
             user,
             access,
@@ -47,6 +50,7 @@ impl Client {
             next_step: CallId(0),
             overtaken: BTreeSet::new(),
             heard_at: Duration::ZERO,
+            made_after,
         }
     }
 }

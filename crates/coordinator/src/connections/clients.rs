@@ -270,6 +270,7 @@ impl Coordinator {
             Some(id) => id,
             None => {
                 let owner = self.check_new_workspace(open, user.clone())?;
+                self.check_follows_drops(caller.connection, &stem)?;
                 if !self.durability.is_name_free(&mut self.cx, &open.workspace)? {
                     return self.await_store(waited);
                 }
@@ -369,6 +370,17 @@ impl Coordinator {
             self.cx.check_first_run(owner)?;
         }
         Ok(owner)
+    }
+
+    /// Rule: a connection makes no workspace that has been dropped since it was made. Its client may have given it up, opened the
+    /// session on another and dropped the workspace itself. A client that is still there connects again.
+    fn check_follows_drops(&self, connection: ConnectionId, stem: &str) -> Result<(), Error> {
+        let made_after = self.clients[&connection].made_after;
+        let mut later = self.cx.ledger.past_drops.iter().filter(|(_, tombstone)| *tombstone > made_after);
+        match later.any(|(folder, _)| stem_of_folder(folder) == stem) {
+            true => Err(Error::Unavailable("a workspace of that name has just been dropped".into())),
+            false => Ok(()),
+        }
     }
 
     fn create_workspace(&mut self, name: String, owner: Option<String>) -> WorkspaceId {

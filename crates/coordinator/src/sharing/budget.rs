@@ -11,7 +11,7 @@ use crate::context::Context;
 
 /// A master holds about this many copies of what is in its ledger: the leader's, the log's, and those of snapshots.
 pub const RECORD_COPIES: u64 = 5;
-/// What a run, a loss or a variable takes in the ledger, beside its name and its value.
+/// What a run, a loss, a loop's count or a variable takes in the ledger, beside its name and its value.
 const ENTRY_BYTES: u64 = 300;
 /// The longest name that a user can have.
 pub const USER_NAME_BYTES: usize = 64;
@@ -43,15 +43,16 @@ impl Budget {
     }
 }
 
-/// What a workspace's variables, runs, losses and users take in the ledger.
+/// What a workspace's variables, runs, losses, loops and users take in the ledger.
 pub fn record_bytes_of_metadata(metadata: &Metadata) -> u64 {
     let variables = metadata.catalog.values().map(|entry| {
         let Declaration { variable, first_value, .. } = &*entry.declaration;
         record_bytes_with(variable, first_value.as_deref().unwrap_or_default())
     });
-    let entries = (metadata.runs.len() + metadata.losses.len()) as u64;
+    let entries = (metadata.runs.len() + metadata.losses.len() + metadata.loops.reported.len()) as u64;
     let undone_drops = metadata.losses.iter().flat_map(|loss| &loss.undone_drops);
-    let names: usize = undone_drops.map(|name| size_of::<String>() + name.len()).sum();
+    let names = undone_drops.chain(metadata.loops.reported.keys());
+    let names: usize = names.map(|name| size_of::<String>() + name.len()).sum();
     variables.sum::<u64>()
         + RECORD_COPIES * (entries * ENTRY_BYTES + (names + metadata.drops.bytes()) as u64)
         + record_bytes_of_users(metadata.shared.len())

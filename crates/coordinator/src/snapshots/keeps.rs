@@ -7,7 +7,7 @@ use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::keeps::{KeepEdit, Named};
 use stepwise_ledger::manifest::Serial;
-use stepwise_ledger::workspace::Metadata;
+use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::keeps::check_checkpoint_name;
@@ -36,9 +36,7 @@ pub fn name_checkpoint(
     {
         return Err(taken(name, other));
     }
-    if let Some(part) = cx.state(id).saving.damage_in(state) {
-        return Err(Error::Checkpoint(format!("the checkpoint '{checkpoint}' is damaged: {}", part.reason)));
-    }
+    check_sound(cx.state(id), checkpoint)?;
     check_room_for_name(cx, id, state)?;
     let named = Named { checkpoint: state.serial, by: None };
     edit_keeps(cx, id, durability, KeepEdit::Name(name.into(), named));
@@ -158,6 +156,16 @@ pub fn find<'a>(metadata: &'a Metadata, id_or_name: &str) -> Result<&'a Arc<Save
     let absent =
         || Error::Checkpoint(format!("there is no checkpoint '{id_or_name}', or it is no longer kept"));
     metadata.find_checkpoint(id_or_name).ok_or_else(absent)
+}
+
+/// Checks that a checkpoint is kept, and that none of its parts is known to be damaged.
+pub fn check_sound(state: &WorkspaceState, checkpoint: &str) -> Result<(), Error> {
+    match state.saving.damage_in(find(&state.metadata, checkpoint)?) {
+        Some(part) => {
+            Err(Error::Checkpoint(format!("the checkpoint '{checkpoint}' is damaged: {}", part.reason)))
+        }
+        None => Ok(()),
+    }
 }
 
 pub(super) fn check_name(metadata: &Metadata, name: &str) -> Result<(), Error> {

@@ -155,7 +155,16 @@ impl Snapshots {
     ) {
         let save = self.pop_first_save(cx, durability);
         match (outcome, save.caller) {
-            (Ok(reply), Some((_, caller))) => durability.reply_when_published(cx, caller, reply),
+            (Ok(reply), Some((session, caller))) => {
+                // The log remembers only a session's last such call, and a later one may have passed this.
+                let last = cx.state(self.id).sessions.get(session).and_then(|it| it.did);
+                if matches!(save.purpose, Purpose::Reshard(_))
+                    && last.is_none_or(|(call, _)| call < caller.call)
+                {
+                    cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
+                }
+                durability.reply_when_published(cx, caller, reply);
+            }
             (Ok(_), None) => durability.note_change(),
             (Err(error), caller) => {
                 log_in!(warn, cx.state(self.id), %error, "a save failed");

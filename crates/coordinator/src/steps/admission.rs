@@ -195,7 +195,12 @@ impl Steps {
     ) -> Result<SubmittedStep, Error> {
         self.check_run_of(cx, id)?;
         let (session, Submit { key, feeds, outline, streak, unless, .. }) = (&self.sessions[&id], submit);
+        let run = cx.metadata(self.id).run_id(&session.run);
         let Some(compiled) = compiled else {
+            // Its client would give the reason for which it could not be compiled again, and so say "not applied".
+            if self.keys.is_taken(KeyHash::new(run, &key)) {
+                return Err(Error::OutcomeUnknown(key));
+            }
             return Err(Error::Invalid("the step is not compiled on this connection".into()));
         };
         if key.len() > KEY_BYTES {
@@ -214,7 +219,6 @@ impl Steps {
         }
         Limit::check_message(feeds.bytes() as u64, cx.limit(session.user.as_deref(), Limit::MessageBytes))?;
         compiled.step.check_feed_layouts(feeds.layouts()).map_err(Error::StepFailed)?;
-        let run = cx.metadata(self.id).run_id(&session.run);
         let request = Request { run, key: key.into(), work };
         let (key, restart_costs) = (KeyHash::of(&request), Default::default());
         let (planned, rows) = (compiled.clone(), compiled.touched_rows(&feeds));

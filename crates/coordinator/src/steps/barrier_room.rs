@@ -36,6 +36,7 @@ impl BarrierRoom {
                 Request::Restore(name)
                 | Request::DropVariable(name)
                 | Request::ReleaseCheckpoint(name)
+                | Request::CheckCheckpoint(name)
                 | Request::SaveKept { keep: Keep::Name(name), .. } => size(name),
                 Request::NameCheckpoint { checkpoint, name, .. } => size(checkpoint) + size(name),
                 Request::RestoreOnto(name, shards) => size(name) + sizes(shards),

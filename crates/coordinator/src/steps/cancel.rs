@@ -1,5 +1,7 @@
 //! Takes back steps that have not committed.
 
+use std::collections::BTreeSet;
+
 use stepwise_ledger::change::SessionsEdit;
 use stepwise_protocol::client::{CallId, Error, SessionId};
 
@@ -25,13 +27,26 @@ impl Steps {
         self.record_for_sessions(cx, SessionsEdit::Cancelled(step.key.hashed(), id, cancel));
         self.cancel_duplicates(cx, step);
         self.withdraw(id, step.key);
-        cx.out.reply(pending.caller, self.answer_rejected(cx, step, Error::Cancelled));
+        cx.out.reply(pending.caller, self.first_outcome(cx, step).unwrap_or(Err(Error::Cancelled)));
     }
 
     /// Drops a closed session's running steps. No one is left to cancel one that never ends, and the others could
     /// commit behind the steps of the session that takes up its run.
     pub(super) fn cancel_orphans(&mut self, cx: &Context, id: SessionId) {
         while self.take_back(cx, |pending| pending.session == id && pending.step().is_some()).is_some() {}
+    }
+
+    /// Rule: no step of a run commits after the run has ended, since its key could no longer be asked about.
+    pub fn refuse_steps_of_ended_run(&mut self, cx: &mut Context, run: &str) {
+        let error = self.check_run(cx, run).expect_err("the run has ended");
+        let sessions =
+            BTreeSet::from_iter(self.sessions.iter().filter(|(_, it)| it.run == run).map(|(&id, _)| id));
+        while let Some(pending) =
+            self.take_back(cx, |it| sessions.contains(&it.session) && it.step().is_some())
+        {
+            let outcome = self.first_outcome(cx, pending.step().expect("it was a step"));
+            cx.out.reply(pending.caller, outcome.unwrap_or_else(|| Err(error.clone())));
+        }
     }
 
     /// Rule: a cancel takes back every attempt at its request. One may belong to a crashed session that is not yet

@@ -129,6 +129,11 @@ impl Keys {
             || self.committed.range(key..).next().is_some_and(|(first, _)| first.reaches(key))
     }
 
+    /// Whether a step has used up this key, or still may.
+    pub fn is_taken(&self, key: KeyHash) -> bool {
+        self.series_of(key).is_some() || self.attempts(key) > 0
+    }
+
     /// The step that has used up a request's key, and what it was asked for as.
     pub fn committed(
         &self,

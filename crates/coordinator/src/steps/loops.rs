@@ -2,7 +2,7 @@
 //!
 //! Rule: a loop acknowledges only a loss that it repairs, or of which the loser can still be told.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::history::RunId;
@@ -37,8 +37,10 @@ impl Steps {
         let orphaned_keys =
             series().filter_map(|it| Some(join_key(&it.stem, it.to_redo.first()?.start))).collect();
         let forgotten = loops.forgotten.iter().cloned().collect();
-        let reported = loops.reported.clone();
-        cx.charge_work(self.id, series().count());
+        let run = format!("{}/", self.sessions[&session].run);
+        let own = loops.reported.range(run.clone()..).take_while(|(prefix, _)| prefix.starts_with(&run));
+        let reported = BTreeMap::from_iter(own.map(|(prefix, &batches)| (prefix.clone(), batches)));
+        cx.charge_work(self.id, series().count() + reported.len());
         Reply::Loops { unended, forgotten, interrupted, orphaned, orphaned_keys, reported }
     }
 

@@ -142,6 +142,16 @@ impl Steps {
         Some(Turn::Taken)
     }
 
+    /// Whether a session's next step would make a dropped variable again, before a save that is ahead of it has its place.
+    pub fn would_add_to_earlier_save(&self, cx: &Context, id: SessionId) -> bool {
+        let is_own_save =
+            |it: &PendingRequest| it.session == id && it.barrier().is_some_and(Request::is_save);
+        let mut variables = self.front_step(id).compiled.step.graph.variables().iter();
+        self.order.slots.len() > self.order.running
+            && self.order.slots.iter().any(|slot| is_own_save(&slot.pending))
+            && variables.any(|it| cx.metadata(self.id).variable(&it.name).is_none())
+    }
+
     /// Has `choose` pick the plan for a session's next step, from its graph, its rows and its feeds.
     pub fn choose_plan(
         &mut self,

@@ -17,6 +17,7 @@ use super::requests::{Barrier, PendingRequest, RequestKind};
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
+use crate::sharing::budget::Budget;
 use crate::wait::Patience;
 
 /// A session on its newest connection.
@@ -279,12 +280,20 @@ impl Steps {
     pub fn set_loop(
         &self,
         cx: &mut Context,
+        budget: Budget,
         id: SessionId,
         prefix: String,
         state: LoopState,
     ) -> Result<bool, Error> {
         if prefix.len() > KEY_BYTES {
             return Err(Error::Invalid(format!("a key may have at most {KEY_BYTES} bytes")));
+        }
+        let loops = &cx.metadata(self.id).loops;
+        let is_known =
+            loops.reported.contains_key(&prefix) || loops.unended.iter().any(|it| it.prefix == prefix);
+        if !is_known && !matches!(state, LoopState::Ended(_)) {
+            // It may leave a count behind.
+            budget.check_records(cx, 0)?;
         }
         let is_unsaved = matches!(state, LoopState::Ended(last) if last > cx.metadata(self.id).saved_step());
         if is_unsaved {

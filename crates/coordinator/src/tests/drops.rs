@@ -168,3 +168,18 @@ fn only_a_step_that_names_a_new_variable_needs_the_store_to_be_compiled() {
     world.call(&mut client, compile("v")).unwrap();
     world.run(&mut client, "b").unwrap();
 }
+
+#[test]
+fn a_late_copy_of_a_sessions_first_open_does_not_make_its_dropped_workspace_again() {
+    let mut world = World::new();
+    let given_up = world.connection_of(None);
+    let mut client = given_up.clone();
+    world.reconnect(&mut client);
+    world.call(&mut client, Request::DropWorkspace).unwrap();
+    let call = stepwise_protocol::client::CallId(1);
+    world.send_as(&given_up, call, Request::Open(given_up.open.clone()));
+    assert!(matches!(world.wait(&given_up, call), Err(Error::Unavailable(_))));
+    assert!(world.ledger.workspaces.is_empty());
+    let mut later = world.client("run");
+    assert_eq!(world.run(&mut later, "a"), Ok(1));
+}

@@ -139,3 +139,36 @@ fn a_step_never_follows_a_key_that_rules_it_out_even_if_that_is_still_in_flight(
     );
     assert!(matches!(world.call(&mut paused, unless("d", "claim-4")), Err(Error::Invalid(_))));
 }
+
+#[test]
+fn a_cancel_is_sure_of_its_own_work_whatever_else_waits_under_its_key() {
+    let (mut world, mut one, mut other) = pair();
+    world.submit(&mut one, "a");
+    let misuse = world.send(&mut other, step("a", 2, 0));
+    world.call(&mut other, Request::Cancel(misuse)).unwrap();
+    assert_eq!(world.wait(&other, misuse), Err(Error::Cancelled));
+}
+
+#[test]
+fn no_step_of_a_run_commits_after_another_session_has_ended_it() {
+    let (mut world, mut busy, mut ender) = pair();
+    let mut bystander = world.client("other");
+    let calls = Vec::from_iter((0..40).map(|it| world.submit(&mut busy, &format!("step-{it}"))));
+    let spared = world.submit(&mut bystander, "spared");
+    world.call(&mut ender, Request::EndRun).unwrap();
+    world.launches.take().unwrap().iter().for_each(|launch| world.stage(launch));
+    calls.iter().for_each(|&call| assert!(matches!(world.wait(&busy, call), Err(Error::Invalid(_)))));
+    assert_eq!(number(world.wait(&bystander, spared)), Ok(1));
+}
+
+#[test]
+fn a_retry_that_is_not_compiled_is_refused_only_if_its_key_is_free() {
+    let (mut world, mut crashed, mut heir) = pair();
+    world.open(&mut heir).unwrap();
+    let call = world.submit(&mut crashed, "a");
+    assert_eq!(world.run(&mut heir, "a"), Err(Error::OutcomeUnknown("a".into())));
+    world.take_launches().iter().for_each(|launch| world.stage(launch));
+    assert_eq!(number(world.wait(&crashed, call)), Ok(1));
+    assert_eq!(world.run(&mut heir, "a"), Err(Error::OutcomeUnknown("a".into())));
+    assert!(matches!(world.run(&mut heir, "b"), Err(Error::Invalid(_))));
+}

@@ -1,10 +1,12 @@
 //! A loss says that it has undone a write beside a loop, even if the log has gone with it.
 
 use stepwise_protocol::StepNumber;
-use stepwise_protocol::client::{Error, LoopState, Reply, Request};
+use stepwise_protocol::client::{Allowance, Error, LoopState, Reply, Request, Subject};
+use stepwise_protocol::limits::Limit;
 
 use super::backups::lose_log_and_agents;
 use super::old_disks::resting;
+use super::sharing::{adding_to, client_of};
 use super::world::{Client, World, seconds, step};
 
 fn tell(world: &mut World, client: &mut Client, prefix: &str, state: LoopState) {
@@ -236,4 +238,34 @@ fn a_save_ends_the_record_for_a_loop_only_if_no_program_can_resume_it() {
         assert_eq!(forgotten.contains(&prefix), is_abandoned, "{run} {has_left}");
         assert_eq!(lost_log_hides_write(&mut world), !is_abandoned, "{run} {has_left}");
     }
+}
+
+#[test]
+fn a_callbacks_count_outlasts_any_number_of_later_loops() {
+    let (mut world, mut client, mut other) = looping();
+    world.call(&mut client, Request::Reported("run/fit0/".into(), Some(1), StepNumber(2))).unwrap();
+    for prefix in (0..1100).map(|trial| format!("writer/trial-{trial}/")) {
+        tell(&mut world, &mut other, &prefix, LoopState::Running);
+        world.call(&mut other, Request::Reported(prefix, Some(0), StepNumber(0))).unwrap();
+    }
+    let Ok(Reply::Loops { reported, .. }) = world.call(&mut client, Request::Loops) else { panic!() };
+    assert_eq!(reported, [("run/fit0/".into(), 1)].into());
+}
+
+#[test]
+fn counts_are_charged_to_the_owners_records() {
+    let mut world = World::new();
+    let (mut client, mut operator) =
+        (client_of(&mut world, "w", Some("ada"), adding_to("v")), world.connection_of(None));
+    let limits = Allowance { limits: [(Limit::RecordBytes, 100_000)].into(), ..Allowance::default() };
+    world.call(&mut operator, Request::Allow(Subject::User("ada".into()), limits)).unwrap();
+    for prefix in (0..100).map(|trial| format!("run/trial-{trial}/")) {
+        if world.call(&mut client, Request::Loop(prefix.clone(), LoopState::Running)).is_ok() {
+            world.call(&mut client, Request::Reported(prefix, Some(0), StepNumber(0))).unwrap();
+        }
+    }
+    world.pass(seconds(2));
+    let outcome = world.call(&mut client, Request::Loop("run/new/".into(), LoopState::Running));
+    assert!(matches!(outcome, Err(Error::Limit(_))), "{outcome:?}");
+    tell(&mut world, &mut client, "run/trial-0/", LoopState::Running);
 }

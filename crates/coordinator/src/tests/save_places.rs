@@ -1,11 +1,11 @@
 //! A save has one place in the order, whatever becomes of its connection or its leader.
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CallId, Checkpoint, CompiledId, Error, Reply, Request};
+use stepwise_protocol::client::{CallId, Checkpoint, CompiledId, Error, Reply, Request, Submit};
 use stepwise_protocol::keeps::Keep;
 
 use super::sharing::adding_to;
-use super::world::{Client, World, seconds};
+use super::world::{Client, World, number, seconds, step};
 
 pub fn named(name: &str, full: bool) -> Request {
     Request::SaveKept { keep: Keep::Name(name.into()), full }
@@ -135,6 +135,41 @@ fn a_save_has_no_variable_that_its_session_makes_afterwards() {
     assert!(world.wait(&client, compile).is_ok());
     let metadata = &world.ledger.workspaces.values().next().unwrap().metadata;
     assert_eq!(metadata.find_checkpoint(&checkpoint.id).unwrap().variables.len(), 1);
+}
+
+#[test]
+fn nor_one_that_a_later_step_makes_again() {
+    let mut world = World::new();
+    let mut client = world.client("run");
+    world
+        .call(&mut client, Request::Compile(CompiledId(1), Box::new(adding_to("later")), Placer::Cost))
+        .unwrap();
+    world.call(&mut client, Request::DropVariable("later".into())).unwrap();
+    world.take_launches();
+    world.submit(&mut client, "a");
+    let save = world.send(&mut client, named("night", false));
+    let Request::Submit(submit) = step("b", 1, 0) else { unreachable!() };
+    let later = world.send(&mut client, Request::Submit(Submit { compiled: CompiledId(1), ..submit }));
+    world.pass(seconds(1));
+    world.launches.take().unwrap().iter().for_each(|launch| world.stage(launch));
+    let checkpoint = saved(world.wait(&client, save));
+    assert_eq!(number(world.wait(&client, later)), Ok(2));
+    let metadata = &world.ledger.workspaces.values().next().unwrap().metadata;
+    assert_eq!(metadata.find_checkpoint(&checkpoint.id).unwrap().variables.len(), 1);
+}
+
+#[test]
+fn a_reshard_that_is_sent_again_does_not_undo_a_later_one() {
+    let (mut world, mut first, mut second) = holding();
+    world.release_saves();
+    let reshard = |count| Request::Reshard(vec![("v".into(), count)]);
+    let call = world.send(&mut first, reshard(3));
+    world.wait(&first, call).unwrap();
+    world.call(&mut second, reshard(4)).unwrap();
+    world.elect();
+    assert_eq!(send_again(&mut world, &mut first, call, reshard(3)), Ok(Reply::Done));
+    let metadata = &world.ledger.workspaces.values().next().unwrap().metadata;
+    assert_eq!(metadata.variable("v").unwrap().1.homes.len(), 4);
 }
 
 #[test]

@@ -88,7 +88,9 @@ impl Workspace {
     fn checkpoint_to_check<'a>(&self, cx: &Context, request: &'a Request) -> Option<&'a str> {
         match request {
             Request::Restore(checkpoint) | Request::RestoreOnto(checkpoint, _) => Some(checkpoint),
-            Request::NameCheckpoint { checkpoint, .. } => Some(checkpoint),
+            Request::NameCheckpoint { checkpoint, .. } | Request::CheckCheckpoint(checkpoint) => {
+                Some(checkpoint)
+            }
             Request::SaveKept { keep: Keep::Name(name), full: false } => {
                 let metadata = cx.metadata(self.id);
                 let named = metadata.find_checkpoint(name)?;
@@ -188,6 +190,11 @@ impl Workspace {
                 self.durability.reply_when_published(cx, caller, Reply::Saved(named));
                 return Ok(None);
             }
+            Request::CheckCheckpoint(checkpoint) => {
+                self.snapshots.take_check(&checkpoint).expect("it waits for its check")?;
+                keeps::check_sound(cx.state(self.id), &checkpoint)?;
+                Reply::Done
+            }
             Request::ReleaseCheckpoint(checkpoint) => {
                 if self.steps.already_did(cx, session, caller)?.is_none() {
                     keeps::release_checkpoint(cx, self.id, &mut self.durability, &checkpoint)?;
@@ -207,11 +214,12 @@ impl Workspace {
             Request::Replace(id, pairs) => return self.replace(cx, session, caller, &id, &pairs),
             Request::Share(users) => return self.share(cx, session, caller, users),
             Request::EndRun => {
-                let run = self.steps.run_of(session);
-                if !cx.metadata(self.id).runs.contains_key(run) {
-                    cx.edit(self.id, Edit::BeginRun(run.into()));
+                let run = self.steps.run_of(session).to_owned();
+                if !cx.metadata(self.id).runs.contains_key(&run) {
+                    cx.edit(self.id, Edit::BeginRun(run.clone()));
                 }
-                cx.edit(self.id, Edit::EndRun(run.into()));
+                cx.edit(self.id, Edit::EndRun(run.clone()));
+                self.steps.refuse_steps_of_ended_run(cx, &run);
                 cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
                 self.durability.note_change();
                 Reply::Done
@@ -262,7 +270,7 @@ impl Workspace {
         Ok(None)
     }
 
-    /// Repeating it changes nothing, so it need not be remembered.
+    /// Rule: a reshard that is sent again undoes no later one.
     fn reshard(
         &mut self,
         cx: &mut Context,
@@ -271,7 +279,8 @@ impl Workspace {
         counts: Vec<(String, u32)>,
     ) -> Outcome {
         self.steps.check_losses(cx, session)?;
-        if self.shards.check_reshard(cx, &counts)? {
+        let is_done = matches!(self.steps.earlier_effect(cx, session, caller), Ok(Some(_)));
+        if !is_done && self.shards.check_reshard(cx, &counts)? {
             let request = SaveRequest { session, caller, user: self.steps.user_of(session), placed: None };
             let present = self.steps.pins_of_present(cx);
             self.snapshots.save(cx, request, Purpose::Reshard(counts), &present)?;

@@ -103,7 +103,7 @@ impl Workspace {
             }
             Request::Loop(prefix, state) => {
                 access?;
-                if self.steps.set_loop(cx, session, prefix, state)? {
+                if self.steps.set_loop(cx, budget, session, prefix, state)? {
                     self.durability.reply_when_published(cx, caller, Reply::Done);
                 } else {
                     self.durability.note_change();

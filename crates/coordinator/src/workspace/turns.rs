@@ -49,7 +49,7 @@ impl Workspace {
         if let Some(turn) = self.steps.skip_turn(cx, session) {
             return turn;
         }
-        if self.shards.awaits_split_ranges(cx.now) {
+        if self.shards.awaits_split_ranges(cx.now) || self.steps.would_add_to_earlier_save(cx, session) {
             return Turn::Passed;
         }
         match self.prepare_step(cx, session) {

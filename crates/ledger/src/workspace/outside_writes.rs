@@ -18,7 +18,7 @@ use stepwise_protocol::client::{LoopState, SessionId};
 use super::WorkspaceState;
 use crate::change::Commit;
 use crate::history::{Request, RunId};
-use crate::loops::{Loop, LoopEdit, Loops};
+use crate::loops::{Loop, LoopEdit};
 use crate::manifest::Serial;
 
 /// The most unended loops that a workspace keeps track of. The oldest is forgotten beyond that.
@@ -152,11 +152,10 @@ impl WorkspaceState {
     }
 
     fn forget_loop(&mut self, prefix: String) {
-        let Loops { forgotten, reported, unended, .. } = &mut self.metadata.loops;
+        let forgotten = &mut self.metadata.loops.forgotten;
         forgotten.insert(prefix);
         if forgotten.len() > MOST_FORGOTTEN_LOOPS {
             *forgotten = BTreeSet::from([String::new()]);
-            reported.retain(|prefix, _| unended.iter().any(|it| it.prefix == *prefix));
         }
         self.forgot_loop_after = Some(self.metadata.serial);
     }

@@ -158,6 +158,9 @@ pub enum Request {
     Reported(String, Option<u64>, StepNumber),
     /// As `Variables`, but it does not wait for the session's running steps, which make and remove none. Since protocol 13.
     Catalog,
+    /// Answered by [`Reply::Done`](super::Reply::Done) if the store has all that this checkpoint needs, and none of it is known to be damaged.
+    /// Since protocol 13.
+    CheckCheckpoint(String),
 }
 
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
@@ -221,6 +224,7 @@ impl Request {
             | Self::Beginning
             | Self::Variables
             | Self::Catalog
+            | Self::CheckCheckpoint(_)
             | Self::Trace(_)
             | Self::Explain(_)
             | Self::Placement(_)

@@ -69,14 +69,22 @@ pub fn check(evidence: &Evidence) -> Verdict {
 }
 
 /// Whether the step before it in its session failed for the cluster's reasons, and so took it along. That holds until its
-/// caller has looked at that error or a later one, or has acknowledged a loss, since a step that is submitted before then would
+/// caller has looked at that error or a later such one, or has acknowledged a loss, since a step that is submitted before then would
 /// overtake the retry.
 fn follows_a_failure(calls: &[&Call], call: &Call) -> bool {
     let earlier = calls.iter().take_while(|other| !std::ptr::eq(**other, call));
     let earlier: Vec<_> = earlier.filter(|it| it.session == call.session).collect();
     let mut ahead =
         earlier.iter().enumerate().filter(|(_, it)| matches!(it.ask, Ask::Submit(_) | Ask::Misuse(_)));
-    let looked_at = |it: &&&Call| if let Ask::Acknowledge(_) = it.ask { Some(it.began) } else { it.noticed };
+    let looked_at = |it: &&&Call| match (&it.ask, it.error()) {
+        (Ask::Acknowledge(_), _) => Some(it.began),
+        (
+            _,
+            Some(Error::StepFailed(_) | Error::Cancelled | Error::KeyConflict(_) | Error::ResultExpired(_)),
+        ) => None,
+        (_, Some(Error::Invalid(_) | Error::Graph(_))) => None,
+        _ => it.noticed,
+    };
     ahead.any(|(position, it)| {
         let mut looks = earlier[position..].iter().filter_map(looked_at);
         let is_unnoticed = !looks.any(|at| it.ended <= Some(at) && at < call.began);

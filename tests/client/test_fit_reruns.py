@@ -1,0 +1,115 @@
+"""A program that is run again passes over what it has done, and is told the truth about the rest."""
+
+import os
+import signal
+
+import pytest
+from fit_programs import Crash, adding, crash
+from waiting import eventually
+
+import stepwise as sw
+
+
+@pytest.mark.parametrize("has_callback", [False, True])
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_call_with_fewer_steps_leaves_later_batches_to_the_call_that_asks_for_them(
+    cluster, has_callback, is_named
+):
+    early, late, workspace = [], [], f"stages-{has_callback}-{is_named}"
+
+    def program(session, fails_at):
+        def note(index, _):
+            late.append(index)
+            if index == fails_at:
+                crash()
+
+        step, first = adding(session), (lambda index, _: early.append(index)) if has_callback else None
+        sw.fit(step, 20, steps=8, name="stages", on_result=first)
+        sw.fit(step, 20, name="stages", on_result=note)
+
+    with cluster.session(workspace, "night" if is_named else None) as session:
+        with pytest.raises(Crash):
+            program(session, 10)
+        assert session.read("total") == 20
+        with cluster.session(workspace, "night") if is_named else session as again:
+            program(again, None)
+    assert (early, late) == (list(range(8)) * has_callback, list(range(8, 20)))
+
+
+def test_a_finished_loop_does_not_return_a_final_save_that_the_store_has_lost(tmp_path):
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("w", "night") as session:
+        step = adding(session)
+        lost = sw.fit(step, 3, name="first").checkpoint
+        parts = list(tmp_path.glob("workspaces/*/parts/*/*"))
+        step.run()
+        session.save(full=True)
+        assert parts and sw.fit(step, 3, name="first").checkpoint == lost
+        for part in parts:
+            part.unlink()
+        with pytest.warns(RuntimeWarning, match="is damaged"):
+            whole = sw.fit(step, 3, name="first").checkpoint
+        session.restore(whole)
+        assert whole.ends_loop and session.read("total") == 4
+
+
+def lose_shards(cluster, session):
+    known = len(session.losses())
+    homes = {home for info in session.variables() for home in info.homes}
+    for task in cluster.nodes("parameter"):
+        if task.name in homes:
+            os.kill(task.pid, signal.SIGKILL)
+    eventually(lambda: len(session.losses()) > known)
+
+
+@pytest.mark.parametrize("reserve", [0, 2])
+def test_a_growth_that_stands_leaves_a_later_loss_to_the_loop(reserve):
+    def program(session, on_result=None):
+        old, g = sw.Graph().variable("table", (4,), "int64"), sw.Graph()
+        session.grow(old, 2, reserve=reserve)
+        step = session.compile(updates=g.variable("table", (8 - reserve,), "int64").add(1))
+        sw.fit(step, 10, 1, save_every=None, on_result=on_result)
+
+    with sw.local(1, 1) as cluster:
+        with cluster.session("w", "night") as session:
+            session.read(sw.Graph().variable("table", (4,), "int64"))
+            with pytest.raises(Crash):
+                program(session, lambda index, _: index == 5 and crash())
+            lose_shards(cluster, session)
+        with cluster.session("w", "night") as session:
+            with pytest.raises(sw.StepsLost):
+                session.grow("table", 2)
+            program(session)
+            assert session.read("table").tolist() == [10] * (8 - reserve)
+
+
+@pytest.mark.parametrize("order", ["between", "shallow first", "deep first"])
+def test_a_loop_blames_the_rollback_that_undid_the_steps_before_it(cluster, monkeypatch, order):
+    with cluster.session(f"blame {order}") as session, cluster.session(session.workspace) as other:
+        step = adding(session)
+        step.run()
+        deep = session.save(keep="deep")
+        step.run()
+        shallow = session.save(keep="shallow")
+        history = session.history
+
+        def late_history():
+            monkeypatch.undo()
+            other.restore(deep)
+            return history()
+
+        def roll_back(index, _):
+            if index == 2 and not other.losses():
+                other.restore(deep if order == "deep first" else shallow)
+                if order == "between":
+                    monkeypatch.setattr(session, "history", late_history)
+                elif order == "shallow first":
+                    other.restore(deep)
+                else:
+                    other.compile(updates=sw.Graph().variable("more", ()).add(1)).run()
+                    other.restore(other.save())
+
+        with pytest.raises(
+            sw.StepsLost, match=f"a rollback to step {deep.step} undid steps from before"
+        ) as it:
+            sw.fit(step, 10, 1, on_result=roll_back)
+        assert [loss.generation for loss in it.value.losses] == [loss.generation for loss in other.losses()]
