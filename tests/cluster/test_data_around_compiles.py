@@ -65,3 +65,20 @@ def test_a_feature_may_be_added_beside_a_dataset_that_nothing_reads_yet(tmp_path
     add(tmp_path, 0)
     with sw.serial() as session:
         assert night(session, "users") == night(session, "new") == [(10, 1)] * 2
+
+
+@pytest.mark.parametrize(("already_read", "times"), [([], [1, 1, 0]), (["0.parquet"], [0, 1, 0])])
+def test_new_weights_beside_a_frozen_source_must_be_told_which_files_are_theirs(
+    tmp_path, already_read, times
+):
+    with sw.serial("teacher") as teacher, sw.serial("student") as student:
+        train(teacher, *model(add(tmp_path, 0)))
+        g, columns = sw.Graph(), {"id": "int64", "user": sw.data.hashed(50)}
+        batch = (data := sw.data.parquet(g, "logs", add(tmp_path, 1), columns, 10, only_new=True)).batch()
+        taught = sw.nn.Embedding(g, "users", 50, 1, init=sw.init.warm("teacher"))(batch["user"])
+        loss = sw.stop_gradient(taught).sum() - g.variable("times", 3 * ROWS)[batch["id"]].sum()
+        update = sw.optim.SGD(1).minimize(loss)
+        with pytest.raises(sw.InvalidRequest, match="made apart from its record"):
+            train(student, update, data)
+        data.resume(student, already_read=already_read)
+        assert train(student, update, data) == times

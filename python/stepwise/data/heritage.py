@@ -63,7 +63,9 @@ def review(session: Session, name: str, own: State, model: Model) -> Heritage:
     if origin.is_whole and mark_of(own) in (0, origin.mark):
         # Any other weight may be new, or may have been trained by the dataset's own record.
         is_mixed = origin.mark and not brought >= model.trained
-        return Heritage(origin.token, rival=copy) if is_mixed else Heritage(origin.token, state=copy)
+        # If it trains only new weights, they may be a head that goes on or a student that needs every file.
+        is_apart = is_mixed or (model.trained and brought.isdisjoint(model.trained))
+        return Heritage(origin.token, rival=copy) if is_apart else Heritage(origin.token, state=copy)
     if mark_of(copy) == origin.mark and mark_of(own):
         return Heritage(origin.token)
     # A whole model that has been trained since, without `only_new`, has a part of its record in each place.
