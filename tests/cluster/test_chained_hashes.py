@@ -151,10 +151,13 @@ def test_a_record_that_lacks_what_came_through_floats_still_holds(path):
             look_up(session, path, "three", 1000, 999, both)
 
 
-def test_a_change_is_refused_behind_one_hot():
+@pytest.mark.parametrize(
+    "one_hot", [sw.one_hot, lambda ids, count: (ids[..., None] == sw.arange(count)).astype("float32")]
+)
+def test_a_change_is_refused_behind_one_hot(one_hot):
     def multiply(session, count):
         ids = sw.hash((g := sw.Graph()).input("ids", (None, 2), "int64")) % count
-        session.compile(sw.one_hot(ids, 16).sum(1) @ g.variable("table", (16, 2))).run({"ids": [[1, 2]]})
+        session.compile(one_hot(ids, 16).sum(1) @ g.variable("table", (16, 2))).run({"ids": [[1, 2]]})
 
     with sw.serial() as session:
         multiply(session, 16), multiply(session, 16)

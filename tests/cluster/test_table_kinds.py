@@ -294,3 +294,20 @@ def test_a_warm_table_by_key_may_be_looked_up_before_it_is_trained(nights):
     assert (evicted := night(old))
     old.save()
     assert night(new, sw.init.warm(old.workspace)) > evicted
+
+
+def test_the_advice_on_stale_state_helps_after_a_warm_start(nights):
+    def night(session, optimizer, first, init=None):
+        table = sw.nn.KeyedEmbedding(g := sw.Graph(init=init), "t", 8, 2, evict_idle=1)
+        step = session.compile(updates=optimizer.minimize(table(g.input("ids", 8, "int64")).sum()))
+        for at in range(first, first + 6):
+            step.run({"ids": IDS["ids"] + 8 * at})
+
+    old, new = nights
+    night(old, sw.optim.Adagrad(), 0)
+    old.save()
+    night(new, sw.optim.SGD(), 10, sw.init.warm(old.workspace))
+    with pytest.raises(sw.StepFailed, match=r"Drop that and 't/adagrad/resets'.*in new="):
+        night(new, sw.optim.Adagrad(), 20, sw.init.warm(old.workspace))
+    new.drop("t/adagrad"), new.drop("t/adagrad/resets")
+    night(new, sw.optim.Adagrad(), 20, sw.init.warm(old.workspace, new=["t/adagrad"]))

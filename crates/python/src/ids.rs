@@ -151,7 +151,7 @@ fn shifted(graph: &Graph, value: Value, columns: Columns, offset: i64) -> Vec<(C
 fn row_ids(graph: &Graph, variable: VariableRef, reach: Reach) -> Vec<Value> {
     let rows = graph.variable(variable).shape.first().copied();
     let (mut is_by_row, mut ids) = (Vec::<bool>::new(), Vec::new());
-    // For a value with a column for each row, the `one_hot`s that it is made of.
+    // For a value with a column for each row, the nodes that spread ids over those.
     let mut hot = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
     for (id, node) in (0..).map(NodeId).zip(graph.nodes()) {
         let mut inputs = node.inputs.iter().map(|input| is_by_row[input.node.index()]);
@@ -180,6 +180,8 @@ fn row_ids(graph: &Graph, variable: VariableRef, reach: Reach) -> Vec<Value> {
             }
             _ if !reach.indirectly || dims.last().and_then(|it| it.known()) != rows => continue,
             Op::Pure(Pure::OneHot(_)) => [id].into(),
+            // As imported models spell it.
+            Op::Pure(it) if it.name() == "eq" && graph.type_of(node.inputs[1]).dims.len() == 1 => [id].into(),
             _ => hot_in(&node.inputs),
         };
         hot.extend((!own.is_empty()).then_some((id, own)));

@@ -182,7 +182,8 @@ class Upkeep(Implied):
             message = (
                 f"another step has given rows of {self.table.name!r:.100} to new keys, and its graph lacked "
                 f"{variable.name!r:.100}, which still has the old keys' values. Drop that and "
-                f"{record.name!r:.100}, and make all of the table's optimizers in every graph that trains it"
+                f"{record.name!r:.100}, and make all of the table's optimizers in every graph that trains "
+                "it. After a warm start, also name that state in new=, or it comes from the source again"
             )
             effects.append(sw.check(is_right, message))
         return effects
