@@ -98,11 +98,12 @@ impl Admin {
         self.tell_leader(address, true).await
     }
 
-    /// Checks that the master which runs at this address could take a member slot there.
+    /// Checks that the master which runs at this address could take a member slot there. Its idea of the members says nothing,
+    /// since one that is catching up goes through those of long ago.
     async fn check_newcomer(&self, address: &str, newcomer: &PeerStatus) -> Result<()> {
-        let (theirs, ours) = (newcomer.member_slots(), self.members().await?);
-        let is_apart = !theirs.is_empty() && ours.iter().all(|member| !theirs.contains(&member.address));
-        if newcomer.running().is_some() && is_apart {
+        let ours = self.discovery(Until::AllAnswer).await?.peer_statuses;
+        let is_ours = |history_id| ours.iter().any(|one| one.history_id() == Some(history_id));
+        if newcomer.running().is_some_and(|running| !is_ours(running.group.history_id)) {
             return Err(Error::refused(format!(
                 "the master at {address} belongs to another cluster. To add it to this one, start it with an empty folder \
                  and with this cluster's masters as its peers"
@@ -180,12 +181,16 @@ impl Admin {
         loop {
             let outcome = match self.discovery(Until::LeaderAnswers).await?.leader() {
                 Some((leader, _)) if leader.member_slots().contains(address) == wanted => Ok(()),
-                Some((leader, _)) => {
-                    let request = if wanted { Request::AddMemberSlot } else { Request::RemoveMemberSlot };
-                    Link::new(&leader.address, &self.security)
-                        .call(request(address.to_owned()))
-                        .await
-                        .map(drop)
+                Some((leader, running)) => {
+                    let address = address.to_owned();
+                    let request = match running.membership {
+                        Some(membership) => {
+                            Request::ChangeMemberSlot { address, is_wanted: wanted, membership }
+                        }
+                        None if wanted => Request::AddMemberSlot(address),
+                        None => Request::RemoveMemberSlot(address),
+                    };
+                    Link::new(&leader.address, &self.security).call(request).await.map(drop)
                 }
                 None => Err(Error::refused("the masters have no leader")),
             };

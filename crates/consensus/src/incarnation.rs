@@ -105,6 +105,7 @@ impl<M: Machine> Incarnation<M> {
             last_index: metrics.last_log_index,
             version: self.replica.version(),
             is_disk_stalled: self.writer.delay() >= OUT_OF_TOUCH,
+            membership: *metrics.membership_config.log_id(),
         }
     }
 }

@@ -167,16 +167,21 @@ async fn confirm_all<M: Machine>(
     }
 }
 
-/// Rule: the log's version rises only to one that every member has said it reads. One that does not answer may come back as it was.
+/// Rule: the log's version rises only to one that every member has said it reads. A voter that does not answer may come back as it
+/// was. Any other is not waited for, since its member slot may never be taken, and no quorum needs it.
 async fn compare_versions<M: Machine>(
     incarnation: &Incarnation<M>,
     security: &Security,
     tell: &mpsc::UnboundedSender<Event<M::Output>>,
 ) -> std::convert::Infallible {
     while incarnation.replica.version() < incarnation.replica.format.newest {
-        let members = Vec::from_iter(addresses(incarnation.metrics().membership_config.membership()));
-        let discovery = Discovery::take(None, &members, security, Until::AllAnswer).await;
-        let newest = members.iter().map(|address| discovery.at(address).map(|member| member.newest_version));
+        let asked = Vec::from_iter(addresses(incarnation.metrics().membership_config.membership()));
+        let discovery = Discovery::take(None, &asked, security, Until::AllAnswer).await;
+        let membership = incarnation.metrics().membership_config;
+        let newest = membership.nodes().filter_map(|(id, member_slot)| {
+            let version = discovery.at(&member_slot.address).map(|member| member.newest_version);
+            (version.is_some() || membership.voter_ids().any(|voter| voter == *id)).then_some(version)
+        });
         if let Some(version) =
             newest.min().flatten().filter(|&version| version > incarnation.replica.version())
         {

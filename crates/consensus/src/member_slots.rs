@@ -11,7 +11,7 @@ use openraft::alias::{LogIdOf, SerdeInstantOf};
 use openraft::{ChangeMembers, Instant, LogIdOptionExt, Precondition, TokioInstant};
 
 use crate::incarnation::{Incarnation, is_recent, leads};
-use crate::types::{Group, IncarnationId, MemberSlot, Metrics, Types, random_id};
+use crate::types::{Group, IncarnationId, LogId, MemberSlot, Metrics, Types, random_id};
 use crate::{Error, Machine, Result};
 
 /// A learner this few entries behind holds up no commit for long.
@@ -36,8 +36,20 @@ pub(crate) async fn admit<M: Machine>(
     Ok(incarnation.group)
 }
 
-pub(crate) async fn add<M: Machine>(incarnation: &Incarnation<M>, address: String) -> Result<()> {
+/// Opens or closes a member slot, unless the membership has changed since the operator's command saw it as `seen`.
+pub(crate) async fn set<M: Machine>(
+    incarnation: &Incarnation<M>,
+    address: String,
+    is_wanted: bool,
+    seen: Option<LogId>,
+) -> Result<()> {
     let metrics = incarnation.metrics();
+    if seen.is_some() && seen != *metrics.membership_config.log_id() {
+        return Err(Error::refused("the masters have changed meanwhile"));
+    }
+    if !is_wanted {
+        return remove(incarnation, metrics, &address).await;
+    }
     if incarnations_at(&metrics, &address).is_ok() {
         return Ok(());
     }
@@ -47,8 +59,7 @@ pub(crate) async fn add<M: Machine>(incarnation: &Incarnation<M>, address: Strin
 
 /// A change that the remaining voters cannot commit would stop the cluster, so they must first store a new entry. Heartbeats
 /// would not do, since they need no disk.
-pub(crate) async fn remove<M: Machine>(incarnation: &Incarnation<M>, address: &str) -> Result<()> {
-    let before = incarnation.metrics();
+async fn remove<M: Machine>(incarnation: &Incarnation<M>, before: Metrics, address: &str) -> Result<()> {
     incarnations_at(&before, address)?;
     change(incarnation, &before, Vec::new()).await?;
     let asked = TokioInstant::now();

@@ -42,6 +42,9 @@ pub(crate) enum Request {
     Keepalives(IncarnationId),
     /// Has no answer, and stands until the next or until the keepalives end.
     Report(Option<u64>),
+    /// Adds a member slot, or removes it, if the membership is still the one of this entry. So a copy that arrives late undoes no
+    /// later change. Since protocol 13.
+    ChangeMemberSlot { address: String, is_wanted: bool, membership: LogId },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -112,6 +115,9 @@ pub(crate) struct Running {
     /// Whether a write of its log is taking too long for it to count as a voter.
     #[serde(default)]
     pub is_disk_stalled: bool,
+    /// The entry that its members are from. A master that gives one takes [`Request::ChangeMemberSlot`].
+    #[serde(default)]
+    pub membership: Option<LogId>,
 }
 
 impl PeerStatus {
@@ -127,6 +133,11 @@ impl PeerStatus {
             Stage::Waiting(summary) => summary.as_ref(),
             Stage::Running(_) => None,
         }
+    }
+
+    /// The history that it runs in, or else that of its old log.
+    pub fn history_id(&self) -> Option<u64> {
+        self.running().map(|it| it.group.history_id).or(self.old_log().map(|log| log.label.history_id))
     }
 
     /// Every master that it knows of.
@@ -173,7 +184,10 @@ impl From<Appended> for AppendResult<Types> {
 impl Request {
     fn service(&self) -> Service {
         match self {
-            Self::AddMemberSlot(_) | Self::RemoveMemberSlot(_) | Self::Resume => Service::Admin,
+            Self::AddMemberSlot(_)
+            | Self::RemoveMemberSlot(_)
+            | Self::ChangeMemberSlot { .. }
+            | Self::Resume => Service::Admin,
             _ => Service::Raft,
         }
     }
@@ -184,7 +198,11 @@ impl Request {
         Duration::from_secs(match self {
             Self::PeerStatus | Self::Keepalives(_) | Self::Report(_) => 1,
             Self::Raft(_, _, RaftCall::Install(..)) | Self::Found(..) | Self::Resume => 120,
-            Self::Chunk(..) | Self::AddMemberSlot(_) | Self::RemoveMemberSlot(_) | Self::Retire(_) => 20,
+            Self::Chunk(..)
+            | Self::AddMemberSlot(_)
+            | Self::RemoveMemberSlot(_)
+            | Self::ChangeMemberSlot { .. }
+            | Self::Retire(_) => 20,
             Self::Raft(..) | Self::Join(..) => 3,
         })
     }
@@ -258,7 +276,7 @@ mod tests {
         #[test]
         fn no_bytes_crash_the_decoders(
             runs in prop::collection::vec((prop_oneof![12 => 0..3u8, 2 => 0..10u8, 1 => Just(0xff)], 1..6usize), 0..40),
-            start in (0..11u8, 0..3u8, 0..3u8, 0..3u8, 0..6u8),
+            start in (0..12u8, 0..3u8, 0..3u8, 0..3u8, 0..6u8),
         ) {
             let rest = runs.into_iter().flat_map(|(byte, count)| std::iter::repeat_n(byte, count));
             let bytes: Vec<u8> = <[u8; 5]>::from(start).into_iter().chain(rest).collect();

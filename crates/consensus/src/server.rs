@@ -56,8 +56,15 @@ async fn answer<M: Machine>(node: &Node<M>, request: Request, chunks: &mut Vec<u
             return Err(Error::refused("this master has a leader"));
         }
         Request::Retire(id) => node.end_incarnation(id).await?,
-        Request::AddMemberSlot(address) => member_slots::add(&*node.incarnation()?, address).await?,
-        Request::RemoveMemberSlot(address) => member_slots::remove(&*node.incarnation()?, &address).await?,
+        Request::AddMemberSlot(address) => {
+            member_slots::set(&*node.incarnation()?, address, true, None).await?
+        }
+        Request::RemoveMemberSlot(address) => {
+            member_slots::set(&*node.incarnation()?, address, false, None).await?
+        }
+        Request::ChangeMemberSlot { address, is_wanted, membership } => {
+            member_slots::set(&*node.incarnation()?, address, is_wanted, Some(membership)).await?
+        }
     }
     Ok(Reply::Done)
 }

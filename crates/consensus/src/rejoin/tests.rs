@@ -104,6 +104,7 @@ fn a_incarnation_gives_up_on_proof_and_never_on_silence() {
         last_index: Some(9),
         version: 11,
         is_disk_stalled: false,
+        membership: None,
     };
     let gives_up = |peer_statuses: &[PeerStatus], overdue| {
         hopeless(1, &own, &Discovery { peer_statuses: peer_statuses.into(), silent: Vec::new() }, overdue)

@@ -253,6 +253,17 @@ fn the_logs_version_rises_only_once_every_member_reads_it_and_then_keeps_older_m
 }
 
 #[test]
+fn a_member_slot_that_nobody_has_taken_does_not_keep_the_logs_version_down() {
+    let mut cluster = Cluster::start(1);
+    block_on(cluster.admin().add(&cluster.address(1))).unwrap();
+    cluster.newest_version += 1;
+    cluster.kill(0);
+    cluster.run(0);
+    await_some("the version to rise", || (cluster.version() > FIRST_VERSION).then_some(()));
+    assert_eq!(cluster.roles(), [Role::Leader, Role::Unreachable]);
+}
+
+#[test]
 fn every_member_is_replaced_and_none_comes_back_unasked() {
     let mut cluster = Cluster::start(3);
     cluster.kill(0);
