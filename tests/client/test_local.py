@@ -4,6 +4,7 @@ import functools
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -163,6 +164,14 @@ def test_up_status_checkpoints_and_down(tmp_path):
     tasks = [task["pid"] for machine in status["machines"] for task in machine["tasks"]]
     assert len(tasks) == 6 and not running([*tasks, *(node["pid"] for node in up["nodes"])])
     assert "No cluster" in stepwise("down", data)
+
+
+def test_up_waits_for_the_port_of_a_master_that_is_still_dying(tmp_path):
+    with sw.local(1, 1, data=tmp_path) as cluster:
+        host, port = cluster.address.split(":")
+    with socket.create_server((host, int(port))) as dying:
+        threading.Timer(2, dying.close).start()
+        sw.local(1, 1, data=tmp_path).close()
 
 
 @pytest.fixture

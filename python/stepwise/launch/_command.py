@@ -27,10 +27,20 @@ class Member(NamedTuple):
     group: int
     ignored: int
     """A bit for each signal that it ignores."""
+    caught: int
+    """The same for those that it handles."""
     is_shell: bool
+    reads: str
+    writes: str
+    """What its standard input and output are."""
 
     def ignores(self, number: int) -> bool:
         return bool(self.ignored >> (number - 1) & 1)
+
+    def is_fed_by(self, other: "Member", number: int) -> bool:
+        """Whether it is further down a pipeline, as `tee` is, and the signal would only kill it."""
+        is_piped = self.reads.startswith("pipe:") and self.reads == other.writes
+        return is_piped and not self.caught >> (number - 1) & 1
 
     def is_in_background(self) -> bool:
         """A shell has its background jobs ignore these, and may ignore SIGQUIT itself."""
@@ -69,6 +79,7 @@ def see_out(
     # A shell takes no notice of SIGINT until its child ends, so that goes to all at once, as from a terminal.
     if has_reached_group or number == signal.SIGINT:
         group = {pid for pid, member in family.items() if member.group == os.getpgrp()}
+        group -= still_fed(group, family, number)
         untold -= group
         send(set() if has_reached_group else group, number)
     while family:
@@ -76,6 +87,7 @@ def see_out(
         if is_script and (status := process.poll()) is not None and status >= 0:
             untold.clear()
         due = {pid for pid in untold & family.keys() if is_due(family[pid], family, untold)}
+        due -= still_fed(due, family, number)
         send(due, number)
         untold -= due
         if heard[-1][0] - first_at > ECHO_SECONDS:
@@ -96,6 +108,11 @@ def is_due(member: Member, family: dict[int, Member], untold: set[int]) -> bool:
     return parent.is_shell and member.parent not in untold and not member.is_in_background()
 
 
+def still_fed(pids: set[int], family: dict[int, Member], number: int) -> set[int]:
+    """Those whose deaths would break the output of a program that is still saving."""
+    return {pid for pid in pids if any(family[pid].is_fed_by(it, number) for it in family.values())}
+
+
 def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
     """The command and what it has started, but for daemons, which have sessions of their own."""
     family, is_running = {}, process.poll() is None
@@ -106,8 +123,9 @@ def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
                 os.getsid(pid) == os.getsid(0) and mark.encode() in (folder / "environ").read_bytes()
             ):
                 fields = (folder / "stat").read_bytes().rpartition(b")")[2].split()
-                parent, group, ignored = (int(fields[at]) for at in (1, 2, 30))
-                family[pid] = Member(parent, group, ignored, (folder / "exe").resolve().name in SHELLS)
+                parent, group, ignored, caught = (int(fields[at]) for at in (1, 2, 30, 31))
+                program, reads, writes = ((folder / it).resolve().name for it in ("exe", "fd/0", "fd/1"))
+                family[pid] = Member(parent, group, ignored, caught, program in SHELLS, reads, writes)
     return family
 
 

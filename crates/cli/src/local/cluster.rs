@@ -344,7 +344,9 @@ fn settle_record(
             "the cluster in {folder} has --masters {masters}; keep that, or choose other --data"
         );
         for address in &old.masters {
-            ports.claim(address).with_context(|| format!("the cluster in {folder} needs {address} again"))?;
+            ports
+                .reclaim(address)
+                .with_context(|| format!("the cluster in {folder} needs {address} again"))?;
         }
         record.masters = old.masters;
         record.tls |= old.tls;
