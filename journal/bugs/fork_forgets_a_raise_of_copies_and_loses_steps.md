@@ -4,6 +4,6 @@
 
 **Cause.** Only the catalog records a raise, and a fork read the declaration.
 
-**Fix.** It takes the larger of the two. A variable that the source has dropped since still has the copies that it was declared with, since checkpoints record no raise.
+**Fix.** It takes the larger of the two. For a variable that the source has dropped since, [checkpoints now record the raise](checkpoint_forgets_a_raise_of_copies.md).
 
 **Test.** `test_a_fork_has_the_copies_that_a_later_graph_asked_for` in `tests/cluster/test_operating.py`.

@@ -94,6 +94,22 @@ def test_a_fork_has_the_copies_that_a_later_graph_asked_for():
         assert all(cluster.session("fork", fork=("source", "monday")).variables()[0].standbys or [()])
 
 
+def test_a_checkpoint_keeps_a_raise_of_copies_though_its_variable_is_dropped():
+    with sw.local(2, 1, machines=3) as cluster:
+        source = cluster.session("source")
+        source.compile(updates=sw.Graph().variable("v", (4,)).add(1)).run()
+        before = source.save(keep="sunday")
+        step = source.compile(updates=sw.Graph(copies=2).variable("v", (4,)).add(1))
+        assert source.save(keep="sunday").id == before.id
+        step.run()
+        checkpoint = source.save(keep="monday")
+        source.drop("v")
+        assert all(cluster.session("fork", fork=("source", "monday")).variables()[0].standbys or [()])
+        source.restore(checkpoint)
+        source.read("v")
+        assert all(source.variables()[0].standbys or [()])
+
+
 def test_any_call_that_a_fault_holds_up_counts_as_pending():
     with sw.local(1, 1, machines=2, shard_grace=600) as cluster, ThreadPoolExecutor() as threads:
         session = cluster.session()

@@ -154,6 +154,8 @@ pub enum Edit {
     Holders(ShardId, Vec<TaskId>),
     /// How many copies a variable's shards should have.
     Copies(VariableId, u32),
+    /// The same, and it is declared so from now on, so that later checkpoints have that number. Since version 12.
+    DeclaredCopies(VariableId, u32),
     /// The step that commits next is the first to read or write these variables.
     FirstUse(Vec<VariableId>),
     /// The variable is gone from the catalog. Checkpoints keep it.
@@ -260,7 +262,11 @@ impl Edit {
             // Sessions know only the generations that began with a loss.
             Self::RollBack(rollback) => rollback.reason.is_some(),
             // Where shards are changes no value, and the inventory finds any that is not where the log has it.
-            Self::MoveVariable(..) | Self::Holders(..) | Self::Copies(..) | Self::Resplit(..) => false,
+            Self::MoveVariable(..)
+            | Self::Holders(..)
+            | Self::Copies(..)
+            | Self::DeclaredCopies(..)
+            | Self::Resplit(..) => false,
             // A move that has been forgotten only lets its shard go back to a parameter task.
             Self::Asked(_) => false,
             // Tasks say that again in each epoch.

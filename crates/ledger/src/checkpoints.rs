@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
+use stepwise_graph::Variable;
 use stepwise_protocol::{Part, StepNumber, VariableId};
 
 use super::catalog::{Declaration, Entry, SavedState, SavedVariable};
@@ -55,12 +56,18 @@ impl SavedState {
         })
     }
 
-    /// Whether the two have the same variables, declared alike.
+    /// Whether the two have the same variables, declared alike but for their copies.
     pub fn declares_the_same(&self, other: &Self) -> bool {
+        let is_alike =
+            |one: &Declaration, Declaration { variable, first_value, provenance }: &Declaration| {
+                one.variable == Variable { copies: one.variable.copies, ..variable.clone() }
+                    && (&one.first_value, &one.provenance) == (first_value, provenance)
+            };
         let mut pairs = self.variables.values().zip(other.variables.values());
         self.variables.keys().eq(other.variables.keys())
-            && pairs
-                .all(|(a, b)| Arc::ptr_eq(&a.declaration, &b.declaration) || a.declaration == b.declaration)
+            && pairs.all(|(a, b)| {
+                Arc::ptr_eq(&a.declaration, &b.declaration) || is_alike(&a.declaration, &b.declaration)
+            })
     }
 
     /// The whole checkpoint, given that this has only the layers that its own save wrote.

@@ -109,7 +109,8 @@ impl Plans {
             if let Some((id, ..)) = *bound
                 && cx.metadata(self.id).catalog[&id].copies < variable.copies
             {
-                cx.edit(self.id, Edit::Copies(id, variable.copies));
+                let raise = if cx.ledger.log_version() >= 12 { Edit::DeclaredCopies } else { Edit::Copies };
+                cx.edit(self.id, raise(id, variable.copies));
                 shards.note_raise(id);
                 has_changed = true;
             }

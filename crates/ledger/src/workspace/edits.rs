@@ -1,5 +1,7 @@
 //! What each record of the log does to a workspace.
 
+use std::sync::Arc;
+
 use stepwise_protocol::{StepNumber, Ticket, Version};
 
 use super::{Activity, LossEntry, Run, WorkspaceState};
@@ -66,9 +68,12 @@ impl WorkspaceState {
                     entry.note_occupancy(measured);
                 }
             }
-            Edit::Copies(id, copies) => {
+            Edit::Copies(id, copies) | Edit::DeclaredCopies(id, copies) => {
                 if let Some(entry) = metadata.catalog.get_mut(id) {
                     entry.copies = *copies;
+                    if matches!(edit, Edit::DeclaredCopies(..)) {
+                        Arc::make_mut(&mut entry.declaration).variable.copies = *copies;
+                    }
                 }
             }
             Edit::DropVariable(id) | Edit::ReplaceVariable(id) => {
