@@ -15,7 +15,7 @@ from judge.options import Options
 from judge.record import load
 from judge.report import conclude, exit_at_once
 from judge.runner import check, options_for, run
-from judge.scenarios import SCENARIOS
+from judge.scenarios import KINDS, SCENARIOS
 from judge.workloads import WORKLOADS
 
 
@@ -32,7 +32,8 @@ def choices() -> str:
     lines += ["", "schedules, with their kinds of fault:"]
     for name, schedule in SCHEDULES.items():
         lines += [f"  {name:11}{schedule.__doc__.splitlines()[0]}", listed(schedule.KINDS, 13)]
-    return "\n".join([*lines, "scenarios:", listed(SCENARIOS, 2)])
+    parts = [f"kinds of fault in {name}:\n{listed(kinds, 2)}" for name, kinds in KINDS.items()]
+    return "\n".join([*lines, "scenarios:", listed(SCENARIOS, 2), *parts])
 
 
 def parser() -> argparse.ArgumentParser:
@@ -63,7 +64,8 @@ def chosen(given: dict) -> Options:
     options = options_for(**given)
     if options.faults not in SCHEDULES | SCENARIOS:
         raise ValueError(f"there is no schedule or scenario named {options.faults}")
-    if unknown := set(options.only or ()) - set(getattr(SCHEDULES.get(options.faults), "KINDS", ())):
+    kinds = KINDS.get(options.faults) or getattr(SCHEDULES.get(options.faults), "KINDS", ())
+    if unknown := set(options.only or ()) - set(kinds):
         raise ValueError(f"{options.faults} has no fault named {', '.join(sorted(unknown))}")
     if not 1 <= options.machines <= options.parameter_tasks + options.compute_tasks and not options.connect:
         raise ValueError(f"those tasks cannot make {options.machines} machines")

@@ -54,3 +54,5 @@ MODULES = (
 )
 SCENARIOS = {scenario.__name__: scenario for module in MODULES for scenario in module.SCENARIOS}
 ON_S3 = {scenario.__name__ for scenario in slow_stores.SCENARIOS}
+KINDS = {"notices": notices.KINDS}
+"""The scenarios of which `--only` can choose some faults."""

@@ -24,6 +24,16 @@ SHARD_ROWS = 80_000
 """Such a shard needs 6.5 s on its link, so it can start again after a second fault and be in time."""
 DENSE_EVERY = 20
 """One step in so many changes every row, so that passes over the changed rows get no shorter."""
+KINDS = (
+    "nothing_else",
+    "notice_to_destination",
+    "frozen_destination",
+    "cut_off_destination",
+    "thin_destination",
+    "killed_leader",
+    "killed_compute_machine",
+)
+"""What happens beside the notice."""
 
 
 class Job:
@@ -93,15 +103,13 @@ def notices(site: Stage) -> None:
 
     # Each is given the machine to which the shard has set out. None loses a shard by itself.
     faults = {
-        "nothing else": lambda _: inject.nothing,
-        "its destination is given notice": give_notice,
-        "its destination is frozen": lambda node: inject.freeze([node]),
-        "its destination is cut off": cut_off,
-        "its destination's link turns thin": lambda node: inject.impair(
-            network, [node.host], Impairment(rate_kbit=THIN_KBIT)
-        ),
-        "the leader is killed": lambda _: inject.kill([site.leader()]),
-        "the compute machine is killed": lambda _: inject.kill(cluster.machines[SHARDS:]),
+        "nothing_else": lambda _: inject.nothing,
+        "notice_to_destination": give_notice,
+        "frozen_destination": lambda node: inject.freeze([node]),
+        "cut_off_destination": cut_off,
+        "thin_destination": lambda node: inject.impair(network, [node.host], Impairment(rate_kbit=THIN_KBIT)),
+        "killed_leader": lambda _: inject.kill([site.leader()]),
+        "killed_compute_machine": lambda _: inject.kill(cluster.machines[SHARDS:]),
     }
 
     def episode(job: Job, kind: str) -> None:
@@ -121,8 +129,9 @@ def notices(site: Stage) -> None:
         lost = job.session.losses()[losses:]
         site.expect("drains_lose_nothing", not lost, f"{job.name}, {kind}: {[it.reason for it in lost]}")
 
+    kinds = site.options.only or KINDS
     for copies in (1, 2):
-        for kind in site.rng.sample([*faults], len(faults)):
+        for kind in site.rng.sample(kinds, len(kinds)):
             job = Job(site, copies)
             job.spread()
             with at_work([0], job.work, PATIENCE), site.phase(f"notice with {copies} copies, and {kind}"):

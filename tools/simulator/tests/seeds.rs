@@ -356,3 +356,9 @@ fn attempts_are_aborted_while_their_epochs_go_on() {
 fn naming_a_checkpoint_whose_part_was_mended_fails_only_for_a_cause() {
     kept_promises(Names.cases([1_600_145_516]));
 }
+
+#[test]
+fn the_promises_hold_before_and_as_the_logs_version_rises() {
+    let summary = kept_promises(Upgrades.cases(0..300));
+    assert!(summary.steps > 10_000 && summary.faults > 1_000 && summary.rollbacks > 100, "{summary:?}");
+}

@@ -60,6 +60,16 @@ impl<'a> Causes<'a> {
         self.is_felt(&time, is_needed)
             || self.explain_homelessness(call, &time)
             || self.explain_shortage(workspace, call)
+            || self.explain_new_fence(history, call)
+    }
+
+    /// Whether a read lost its snapshot as the log's version rose. The leader then begins afresh, so that its fence names the other masters.
+    fn explain_new_fence(&self, history: &[Call], call: &Call) -> bool {
+        let (Ask::Read { pin, .. }, Some(Error::NotLeader(_))) = (&call.ask, call.error()) else {
+            return false;
+        };
+        let at = self.world.env.pace.upgraded_at;
+        !at.is_zero() && history[*pin].began <= at + AFTERMATH && call.ended >= Some(at)
     }
 
     /// Small fetches last as long as the log does. Those in parcels are there for one attempt, and a fault may take them from that too.

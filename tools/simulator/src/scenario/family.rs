@@ -69,6 +69,8 @@ pub enum Family {
     Parcels,
     /// As in `training`, but gradients wait for two steps in dense and sparse variables.
     Delay,
+    /// Any other family, but the log keeps its earlier version for a while, as it does until the last master has been upgraded.
+    Upgrades,
 }
 
 impl std::fmt::Display for Family {

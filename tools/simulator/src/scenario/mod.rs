@@ -10,6 +10,7 @@ mod stores;
 use std::rc::Rc;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use stepwise_coordinator::Settings;
 use stepwise_graph::TaskKind;
 use stepwise_program::TaskSpec;
@@ -83,6 +84,8 @@ pub struct Pace {
     pub has_lanes: bool,
     /// Whether clients put tiny feeds in parcels.
     pub has_parcels: bool,
+    /// When every master has come to read the newest version of the log.
+    pub upgraded_at: Duration,
     /// With none, no work is large enough to be divided or to leave its thread.
     pub thresholds: Option<Thresholds>,
 }
@@ -120,7 +123,17 @@ impl Scenario {
             Family::Delay => Self::draw_with_delay(random),
             Family::Names => Self::draw_with_names(random),
             Family::NamedBackups => Self::draw_with_backups(random).with_namer(NAME_ONLY, random),
+            Family::Upgrades => Self::draw_with_upgrade(random).1,
         }
+    }
+
+    /// Also gives the family that it is otherwise of.
+    pub fn draw_with_upgrade(random: &mut Random) -> (Family, Self) {
+        let others = Family::value_variants().iter().copied().filter(|&it| it != Family::Upgrades);
+        let family = random.pick(&Vec::from_iter(others)).expect("there are others");
+        let mut scenario = Self::draw(family, random);
+        scenario.pace.upgraded_at = random.around(scenario.storm);
+        (family, scenario)
     }
 
     /// Puts this in the first workspace's place, for its clients too.
@@ -235,6 +248,7 @@ impl Pace {
             planner: micros([500, 10_000, 200_000]),
             has_lanes: false,
             has_parcels: false,
+            upgraded_at: Duration::ZERO,
             thresholds: None,
             stragglers: random.one_of([0.0, 0.002, 0.02]),
         }

@@ -109,7 +109,8 @@ impl Master {
         let coordinator = Coordinator::new(ledger, leadership, self.settings.clone(), Duration::ZERO);
         let (sockets, clock) = Default::default();
         self.leading = Some(Leading { leader_term, coordinator, sockets, clock, clock_read: env.now() });
-        env.post(self.me, Duration::ZERO, Signal::Input(leader_term, Input::LogVersion(LOG_VERSION)));
+        let until_upgrade = env.pace.upgraded_at.saturating_sub(env.now());
+        env.post(self.me, until_upgrade, Signal::Input(leader_term, Input::LogVersion(LOG_VERSION)));
         if !std::mem::replace(&mut self.is_ticking, true) {
             env.post(self.me, Duration::ZERO, Signal::Tick);
         }
