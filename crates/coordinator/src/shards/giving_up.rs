@@ -43,16 +43,19 @@ impl Shards {
         let is_rescue_kept_waiting = self.streams.are_sealing()
             && self.holders.keys().any(|&machine| cx.members.notice(machine).is_some());
         let (mut futile, mut late, mut choices) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let slow_links = self.streams.slow_links(cx.now);
         for (&shard, stream) in &self.streams.open {
             let (from, is_doomed) = (stream.from.machine, stream.danger == Danger::Doomed);
             let mut has_choice = || {
                 let hosts = choices.entry(from).or_insert_with(|| {
                     self.last_resorts(cx, needs, Danger::Doomed, &Vec::from_iter(cx.members.cut_from(from)))
                 });
-                let bytes = cx.metadata(self.id).catalog.get(&shard.variable);
-                let bytes = bytes.map_or(0, |entry| entry.declaration.shard_bytes(shard.index));
-                let mut others = hosts.tasks.iter().filter(|task| task.id.machine != stream.to.machine);
-                others.any(|task| task.used_bytes + bytes <= task.spec.memory_bytes)
+                let Some(entry) = cx.metadata(self.id).catalog.get(&shard.variable) else { return false };
+                let (bytes, ends) = (entry.declaration.shard_bytes(shard.index), [stream.to]);
+                hosts.tasks.iter().any(|task| {
+                    entry.holders(shard.index).chain(ends).all(|it| it.machine != task.id.machine)
+                        && task.used_bytes + bytes <= task.spec.memory_bytes
+                })
             };
             // The machine's own link may be what is slow, and its shards then gain nothing by starting again and again.
             let is_late = stream.is_sending()
@@ -61,12 +64,18 @@ impl Shards {
             let is_in_the_way = self.streams.are_sealing()
                 && stream.is_sending()
                 && stream.pass_time(cx.now) > Some(LONGEST_SEALING);
+            // All the others wait for it, and steps would for its last pass. A doomed shard goes by its deadline instead.
+            let is_crawling = !is_doomed
+                && stream.is_sending()
+                && slow_links.contains(&stream.machines())
+                && !self.moves.is_asked(shard, stream.to);
             if cx.is_draining(stream.to.machine) && (!is_doomed || has_choice()) {
                 futile.push((shard, stream.to, false));
             } else if is_late && has_choice() {
                 late.push((shard, from, stream.to));
-            } else if is_in_the_way
-                && (is_rescue_kept_waiting && !is_doomed || self.is_luxury(cx, shard, stream))
+            } else if is_crawling && has_choice()
+                || is_in_the_way
+                    && (is_rescue_kept_waiting && !is_doomed || self.is_luxury(cx, shard, stream))
             {
                 futile.push((shard, stream.to, true));
             }

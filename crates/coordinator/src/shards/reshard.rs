@@ -153,6 +153,13 @@ impl Shards {
         Some(successors)
     }
 
+    /// Whether a machine that has new shards of this epoch has been given notice.
+    pub fn has_successors_on_notice(&self, cx: &Context) -> bool {
+        let successors = self.successors.iter().filter(|it| it.epoch == cx.state(self.id).epoch);
+        let mut homes = successors.flat_map(|it| &it.divisions).flat_map(|it| &it.homes);
+        homes.any(|home| cx.members.notice(home.machine).is_some())
+    }
+
     /// Goes on with the reshard that a save was `written` for.
     ///
     /// Rule: the old shards are given up only when the new ones have loaded.
@@ -174,6 +181,9 @@ impl Shards {
                 return Err(Wait::Hopeless(Error::Checkpoint(why)));
             }
         }
+        if self.is_rescuing() {
+            return Err(Wait::Busy);
+        }
         let Some(successors) = &self.successors else {
             return self.lay_out_shards(cx, &changed, OldShards::Kept).map(ReshardStage::Placed);
         };
@@ -193,7 +203,7 @@ impl Shards {
         }
     }
 
-    /// Rule: room is blamed only if it would be lacking with every machine back.
+    /// Rule: room is blamed only if it would be lacking with every machine back. One that has been given notice is as good as gone.
     fn lay_out_shards(
         &self,
         cx: &Context,
@@ -210,17 +220,21 @@ impl Shards {
             return Err(wait);
         }
         let divide = |old_shards, cluster| divide(cx, self.id, changed, old_shards, cluster);
-        let why = match divide(old_shards, cx.cluster()) {
+        let is_away = |task: TaskId| cx.outage(task).is_some() || cx.members.notice(task.machine).is_some();
+        let mut staying = cx.cluster();
+        staying.tasks.retain(|task| !is_away(task.id));
+        let why = match divide(old_shards, staying.clone()) {
             Err(Error::Placement(why)) => why,
             Err(Error::Unavailable(why)) => return Err(Wait::Trouble(cx.now, why)),
             outcome => return outcome.map_err(Wait::Hopeless),
         };
         let if_healed = divide(old_shards, cx.whole_cluster()).into_iter().flatten().flat_map(|it| it.homes);
-        if let Some(away) = if_healed.into_iter().find(|&task| cx.outage(task).is_some()) {
-            let why = format!("the new shards need {}, which cannot be reached", cx.task_name(away));
+        if let Some(away) = if_healed.into_iter().find(|&task| is_away(task)) {
+            let away = cx.task_name(away);
+            let why = format!("the new shards need {away}, which cannot be reached or is leaving");
             return Err(Wait::Trouble(cx.now, why));
         }
-        Err(Wait::Hopeless(Error::Placement(match divide(OldShards::Dropped, cx.cluster()) {
+        Err(Wait::Hopeless(Error::Placement(match divide(OldShards::Dropped, staying) {
             Ok(_) => changed[0].1.blame(
                 "there is no room for its new shards beside the old ones. Add tasks, or give up the old ones \
                  first with `session.restore(session.save(), shards=...)`",

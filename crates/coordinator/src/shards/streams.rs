@@ -27,6 +27,8 @@ const LONGEST_SETTLING: Duration = Duration::from_secs(5);
 const LONGEST_SETTLING_ON_NOTICE: Duration = Duration::from_secs(1);
 /// The most streams that a workspace has open at once. Each takes a plan on two agents, and the leader often goes through them all.
 const MOST_STREAMS: usize = 1024;
+/// A destination is slow once its first passes have taken this long, and this many times as long for each byte as another's.
+const SLOW_DESTINATION: (Duration, f64) = (Duration::from_secs(5), 10.0);
 /// After a stream fails, no other starts for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -56,6 +58,9 @@ pub(super) struct Stream {
     link: PlanId,
     opened_at: Duration,
     pub danger: Danger,
+    /// The bytes of its first pass, unless those are unknown or its destination has been found slow before.
+    trial_bytes: Option<u64>,
+    first_pass_time: Option<Duration>,
     /// Whether it has kept up with the rounds. Only such streams are sealed.
     is_in_round: bool,
     pass: Option<ChoreId>,
@@ -73,6 +78,10 @@ impl Stream {
 
     pub fn is_sending(&self) -> bool {
         self.pass.is_some()
+    }
+
+    pub fn machines(&self) -> [MachineId; 2] {
+        [self.from.machine, self.to.machine]
     }
 }
 
@@ -144,6 +153,31 @@ impl Streams {
         self.foremost().all(|stream| stream.pass.is_none()) && (has_all_ended || now - began >= SAFER_AWAITED)
     }
 
+    /// The sources and destinations between which first passes crawl. Only another destination of the same source shows that
+    /// the source is not to blame.
+    pub fn slow_links(&self, now: Duration) -> BTreeSet<[MachineId; 2]> {
+        let mut links = BTreeMap::<_, (u64, Duration, bool)>::new();
+        for stream in self.open.values() {
+            let Some(trial_bytes) = stream.trial_bytes else { continue };
+            let (bytes, time, is_sending) = links.entry(stream.machines()).or_default();
+            *bytes += trial_bytes;
+            *time = stream.first_pass_time.unwrap_or(now - stream.opened_at).max(*time);
+            *is_sending |= stream.first_pass_time.is_none();
+        }
+        let rate = |bytes: u64, time: Duration| bytes as f64 / time.as_secs_f64();
+        let mut best = BTreeMap::<_, f64>::new();
+        for (&[from, _], &(bytes, time, _)) in links.iter().filter(|(_, (.., is_sending))| !is_sending) {
+            let best = best.entry(from).or_default();
+            *best = best.max(rate(bytes, time));
+        }
+        let (least_time, factor) = SLOW_DESTINATION;
+        links.retain(|[from, _], &mut (bytes, time, is_sending)| {
+            let is_outrun = best.get(from).is_some_and(|&best| best > factor * rate(bytes, time));
+            is_sending && time > least_time && is_outrun
+        });
+        links.into_keys().collect()
+    }
+
     /// The two tasks of a shard's stream, if it has one.
     pub fn ends(&self, shard: ShardId) -> Option<[TaskId; 2]> {
         self.open.get(&shard).map(|stream| [stream.from, stream.to])
@@ -170,6 +204,7 @@ impl Streams {
     pub fn pass_ended(&mut self, chore: ChoreId, failure: Option<ChoreError>, now: Duration) {
         if let Some(stream) = self.open.values_mut().find(|stream| stream.pass == Some(chore)) {
             (stream.pass, stream.failure, stream.pass_times.1) = (None, failure, now);
+            stream.first_pass_time.get_or_insert(now - stream.opened_at);
         }
     }
 
@@ -193,6 +228,13 @@ impl Shards {
     /// Whether no step may be launched, because new copies are being made exact, or would otherwise be too late.
     pub fn holds_steps_back(&self) -> bool {
         self.streams.hold_steps() || self.streams.are_short_of_time && !self.streams.is_idle()
+    }
+
+    /// Whether a shard is on its way off a machine that has been given notice, and has no other copy.
+    ///
+    /// Rule: no client's call makes such a stream begin again.
+    pub fn is_rescuing(&self) -> bool {
+        self.streams.open.values().any(|stream| stream.danger == Danger::Doomed)
     }
 
     pub(super) fn open_stream(&mut self, cx: &mut Context, shard: ShardId, to: TaskId, danger: Danger) {
@@ -219,6 +261,8 @@ impl Shards {
             }
         }
         cx.incoming.insert(id, (to, bytes));
+        let is_catching_up = cx.state(self.id).lagging.of(shard).iter().any(|copy| copy.task == to);
+        let trial_bytes = (!is_catching_up && !self.streams.shuns(to.machine, cx.now)).then_some(bytes);
         self.streams.open.insert(
             shard,
             Stream {
@@ -228,6 +272,8 @@ impl Shards {
                 link,
                 opened_at: cx.now,
                 danger,
+                trial_bytes,
+                first_pass_time: None,
                 is_in_round: true,
                 pass: None,
                 pass_times: (cx.now, cx.now),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::Incarnation;
-use stepwise_protocol::client::{CompiledId, Reply, Request};
+use stepwise_protocol::client::{CompiledId, Move, Reply, Request};
 use stepwise_protocol::control::{Backlog, Join, Report};
 use stepwise_tensor::Tensor;
 
@@ -94,6 +94,62 @@ fn a_shard_goes_elsewhere_if_it_would_arrive_too_late_and_not_otherwise() {
     assert!(holds(&world, PARAMETER));
     need(&mut world, 5.0, seconds(3));
     expect_released(&mut world);
+}
+
+#[test]
+fn a_reshard_or_a_restore_waits_for_a_shard_that_is_getting_away() {
+    // A reshard's save may have begun before the notice.
+    for (is_restore, is_early) in [(true, false), (false, false), (false, true)] {
+        let (mut world, mut client) = trained(3, 1);
+        let other = Box::new(adding_with_copies("other", Tensor::scalar(0i64), 4, 1));
+        world.call(&mut client, Request::Compile(CompiledId(1), other, Placer::Wide)).unwrap();
+        let Ok(Reply::Saved(checkpoint)) = world.call(&mut client, Request::Save) else { panic!() };
+        let request = if is_restore {
+            Request::Restore(checkpoint.id)
+        } else {
+            Request::Reshard(vec![("other".into(), 4)])
+        };
+        world.saves = Some(Vec::new());
+        let early = is_early.then(|| world.send(&mut client, request.clone()));
+        let chosen = set_out(&mut world);
+        let call = early.unwrap_or_else(|| world.send(&mut client, request));
+        world.release_saves();
+        world.pass(seconds(5));
+        assert_eq!(world.reply(&client, call), None);
+        world.release_passes(chosen);
+        world.wait(&client, call).unwrap();
+        expect_released(&mut world);
+    }
+}
+
+#[test]
+fn no_new_shard_is_left_on_a_machine_that_is_given_notice_while_it_loads() {
+    let (mut world, mut client) = trained(3, 1);
+    let idle = [OTHER, THIRD].into_iter().find(|&machine| !holds(&world, machine)).unwrap();
+    world.loads = Some(Vec::new());
+    let call = world.send(&mut client, Request::Reshard(vec![("v".into(), 4)]));
+    world.pass(seconds(1));
+    assert!(world.loads.iter().flatten().any(|&(machine, _)| machine == idle));
+    world.holds_copies = true;
+    world.report(idle, Report::Leaving);
+    world.pass(seconds(1));
+    world.release_loads();
+    assert_eq!(world.wait(&client, call), Ok(Reply::Done));
+    assert!(!holds(&world, idle));
+}
+
+#[test]
+fn a_drain_leaves_a_destination_only_if_another_shows_it_to_be_slow() {
+    for slow in [&[OTHER][..], &[OTHER, THIRD]] {
+        let (mut world, mut client) = trained(3, 1);
+        let shards = vec![("v".into(), 0), ("v".into(), 1)];
+        world.call(&mut client, Request::Move(Move { shards, to: Some("machine-0".into()) })).unwrap();
+        slow.iter().for_each(|&machine| world.agents[machine].passes = Some(Vec::new()));
+        world.call(&mut client, Request::Drain("machine-0".into(), true)).unwrap();
+        world.pass(seconds(10));
+        assert!(slow.iter().all(|&machine| world.agents[machine].passes.as_ref().unwrap().len() == 1));
+        assert_eq!(holds(&world, PARAMETER), slow.len() == 2);
+    }
 }
 
 #[test]

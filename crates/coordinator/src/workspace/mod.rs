@@ -249,6 +249,10 @@ impl Workspace {
         cx: &mut Context,
         WrittenReshard { written, counts }: WrittenReshard,
     ) -> Option<Result<Reply, Error>> {
+        if self.shards.has_successors_on_notice(cx) {
+            // That gives them up, and they are placed afresh.
+            self.end_epoch(cx);
+        }
         let progress = self.shards.advance_reshard(cx, &written, &counts).and_then(|stage| {
             let ReshardStage::Placed(divisions) = stage else { return Ok(()) };
             let progress = if divisions.is_empty() { Ok(()) } else { Err(Wait::Busy) };
