@@ -130,7 +130,8 @@ impl Coordinator {
     fn keeps_order_of_settings(&mut self, connection: ConnectionId, request: &Request) -> bool {
         let Some(setting) = Setting::changed_by(request) else { return true };
         let Some(own) = self.clients.get(&connection).filter(|it| it.user.is_none()) else { return true };
-        if own.overtaken.contains(&setting) {
+        // A session's next connection shuts out the last.
+        if matches!(own.binding, Binding::None) && own.overtaken.contains(&setting) {
             return false;
         }
         for (_, other) in self.clients.iter_mut().filter(|(id, _)| **id != connection) {

@@ -38,6 +38,11 @@ impl Workspace {
         match request {
             _ if !cx.may_work(self.id) => false,
             _ if self.gives_way_to_step(cx, request) => false,
+            Request::Reshard(_) | Request::Restore(_) | Request::RestoreOnto(..)
+                if self.shards.is_rescuing() =>
+            {
+                false
+            }
             Request::DropVariable(_) | Request::Replace(..) => {
                 !self.removed_by(cx, request).into_iter().any(|id| self.snapshots.is_saving(id))
             }
