@@ -93,6 +93,6 @@ def test_a_master_that_is_catching_up_on_the_days_of_other_masters_is_not_taken_
     third = master(f"--peers={second.address}")
     third.most_bytes = 2000
     masters(second, "add", third.address)
-    # Its first state gets through, with the first master for its only member, and the entries after that do not.
+    # Its first state gets through, whose only member is the first master. The entries after that do not.
     eventually(lambda: any(len(it) > third.most_bytes for it in third.sent))
     assert masters(second, "add", third.address)[third.address]["role"] == "catching_up"

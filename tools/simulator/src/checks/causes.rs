@@ -60,16 +60,6 @@ impl<'a> Causes<'a> {
         self.is_felt(&time, is_needed)
             || self.explain_homelessness(call, &time)
             || self.explain_shortage(workspace, call)
-            || self.explain_new_fence(history, call)
-    }
-
-    /// Whether a read lost its snapshot as the log's version rose. The leader then begins afresh, so that its fence names the other masters.
-    fn explain_new_fence(&self, history: &[Call], call: &Call) -> bool {
-        let (Ask::Read { pin, .. }, Some(Error::NotLeader(_))) = (&call.ask, call.error()) else {
-            return false;
-        };
-        let at = self.world.env.pace.upgraded_at;
-        !at.is_zero() && history[*pin].began <= at + AFTERMATH && call.ended >= Some(at)
     }
 
     /// Small fetches last as long as the log does. Those in parcels are there for one attempt, and a fault may take them from that too.
@@ -87,6 +77,13 @@ impl<'a> Causes<'a> {
 
     /// Whether some such injury could be felt in this time.
     fn is_felt(&self, time: &Range<Duration>, is_needed: impl Fn(&Injury) -> bool) -> bool {
+        // As the log's version rises, the leader begins afresh so that its fence names the other masters.
+        let at = self.world.env.pace.upgraded_at;
+        let is_upgrade =
+            !at.is_zero() && self.masters.len() > 1 && at <= time.end && time.start <= at + AFTERMATH;
+        if is_upgrade && is_needed(&Injury::Election) {
+            return true;
+        }
         self.strikes.iter().filter(|strike| strike.time.start <= time.end).any(|strike| {
             let is_felt = time.start <= strike.time.end.saturating_add(AFTERMATH);
             strike.injuries.iter().any(|injury| is_needed(injury) && (is_felt || *injury == Injury::Damage))
