@@ -12,4 +12,4 @@ Reshapes keep positions as far as the last axes of both shapes hold the same ele
 
 **Offsets** are summed on the way back from the rows, for each column of a constant vector. They are not in `NAME/hashed`, because a record is never rewritten and `dd8ab6c7`'s have none. Each feature has its own, so one can be added with no refusal. A hash that fills the table has none, since any offset would take it out of range. The first idea was to record only offsets other than 0, but then a first offset could not be told from an upgrade.
 
-**Older records** have no hash that comes through floats, a mask or `one_hot`. If the table has a direct hash that gives its rows, those go in `NAME/hashed/earlier`, so the upgrade refuses nothing.
+**Older records** have no hash that comes through floats, a mask or `one_hot`. If the table has a direct hash that gives its rows, those go in `NAME/hashed/earlier`, so the upgrade refuses nothing. At first they all had fixed counts there. A trial of 18 forms of ids, trained under `dd8ab6c7`, showed that three could then no longer grow. So one that fills the table is recorded as doing so.

@@ -209,3 +209,15 @@ def test_a_pattern_of_moves_may_match_a_scalar():
             tuesday.read(sw.Graph(init=sw.init.warm("monday", moved={"*": 0})).variable("temperature", ()))
             == 2
         )
+
+
+def test_a_mask_beside_a_column_grows_with_it_and_is_held_to_its_count(path):
+    def ids(count):
+        return lambda a, b: sw.stack([a, sw.hash(b) & count - 1])
+
+    with sw.serial() as session:
+        before = look_up(session, path, "one", 256, 256, ids(256))
+        session.grow("table", 2)
+        assert look_up(session, path, "two", 512, 512, ids(512)) == before
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            look_up(session, path, "three", 512, 512, ids(128))

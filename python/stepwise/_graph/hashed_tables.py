@@ -84,7 +84,7 @@ def hashes_of(table: Variable) -> tuple[bool, set[Hash]]:
 
 @exclusive
 def _sources(
-    table: Variable, by_source: bool, through_hashes: bool
+    table: Variable, by_source: bool, through_hashes: bool, indirectly: bool = False
 ) -> tuple[bool, set[tuple[str, Hash, int]]]:
     """Whether there is a `sw.hash`, and each hash on the way to a table, with its feature and its offset."""
     graph, nodes = table.graph, table.graph._nodes
@@ -103,8 +103,8 @@ def _sources(
         return has_hash, set() if is_by_key(table.name, graph.variables) else found
 
     # What comes indirectly is an earlier hash beside any that gives rows: older records have only those.
-    has_hash, found = follow(through_hashes)
-    is_whole = through_hashes or any(not it.is_bare and it.buckets <= len(table) for _, it, _ in found)
+    has_hash, found = follow(indirectly)
+    is_whole = indirectly or any(not it.is_bare and it.buckets <= len(table) for _, it, _ in found)
     return (has_hash, found) if is_whole else follow(True)
 
 
@@ -125,9 +125,17 @@ def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Ha
 
 
 def _earlier_hashes(table: Variable) -> list[Hash]:
-    """Those with more buckets than the table has rows, and those whose results are hashed again."""
-    near, every = ({it for _, it, _ in _sources(table, False, through)[1]} for through in (False, True))
-    return sorted(it for it in every if it not in near or it.buckets > len(table))[:_MOST_HASHES]
+    """Those that the table's own record lacks. One that fills the table grows with it, and has no count."""
+
+    def found(through_hashes: bool, indirectly: bool) -> set[Hash]:
+        return {it for _, it, _ in _sources(table, False, through_hashes, indirectly)[1]}
+
+    if not (every := found(True, True)):
+        return []
+    own, near = found(False, False), found(False, True)
+    earlier = (it for it in every if it not in own or it.buckets > len(table))
+    filling = {it: it._replace(buckets=0) for it in near if it.buckets == len(table)}
+    return sorted(filling.get(it, it) for it in earlier)[:_MOST_HASHES]
 
 
 def _encode(hashes: list[Hash], rows: int) -> np.ndarray:
@@ -275,7 +283,8 @@ def _compare(
         table, hashes, feature, _, is_fed = wanted[name]
         guards = [Hash(it.buckets, 0, False, True) for it in before if it.is_column and is_fed]
         if not set(hashes).issubset(before + guards):
-            listed = " and ".join(map(str, before)) or "other ids"
+            counted = (it._replace(buckets=it.buckets or len(table)) for it in before)
+            listed = " and ".join(map(str, counted)) or "other ids"
             which = f" of {feature!r:.80}" if feature else ""
             raise graph_error(
                 f"variable {table.name!r}",
