@@ -20,6 +20,20 @@ The copying takes that user's turns, 4 MiB at a time, so other users' steps go o
 
 An evicted version is no restore point, so a rollback to it loads the shard. If a save begins from it, that save writes all of the shard's rows.
 
+## Replaced values give way last
+
+A step's whole updates keep the values that they replace until it commits. The planner does not refuse a step for those, and how many are held beside its tensors depends on the order of work. So a step that only just fitted could fail at any later run.
+
+| Option | Why not |
+|---|---|
+| The planner refuses a step that would not fit in the worst order | It refuses models that run today |
+| A task spills them whenever it is short | It cannot tell when that is the last resort. Steps that only need to run singly, or on another plan, would go at the disk's speed |
+| Only a step that has run before may spill | Once they were [counted in full](bugs/replaced_values_hide_behind_loaded_shards.md), first runs that `dd8ab6c7` accepts would have been refused |
+| **The leader allows it, after the lone tries and the new plans have failed** (`Launch::may_spill`) | Chosen. The values then count as pinned, so the same refusals, wants and slices move them, and only on the tasks that lack room |
+
+A dense value on disk is what a spilled write leaves, so undos, reads and folds needed nothing new. Sparse shards were left out at first. A job with a delay of 16 then failed where it had run, since each step replaces all of its stages.
+A step whose own values overflow the disk is still blamed. The first version called that `Unavailable`, as it does for a save's.
+
 ## A choice for speed falls back
 
 Four rules give work to the tasks that hold variables because that is quicker: routing, sums over replicas, products, and taking rows from frames. Two asked for free memory, each by its own formula, and two did not.
@@ -59,11 +73,10 @@ A workspace's largest former step is kept as a preference, or its copies would t
 ## What the generated test showed
 
 `tests/cluster/test_generated_tight_tasks.py` makes a table as large as will run, and trains through saves, reads, a drain and a repair. `dd8ab6c7` fails 5 of its first 6 seeds, and 21 seeds pass now.
-[One case](bugs/dense_step_that_only_just_fits_fails_after_a_failover.md) that it does not draw is still open.
 
 ## What stays outside the account
 
-- **Parts in transit, marks of changed rows and the answers to reads** have allowances of their own beside the limit, which `SECURITY.md` states. 24 forks at once, of which 4 had room, took a task of 512 MiB to 688 MiB above its start, and one of 128 MiB to 181.
+- **Parts in transit, marks of changed rows and the answers to reads** have allowances of their own beside the limit, which `SECURITY.md` states. That is [an open bug](bugs/saves_and_reads_take_a_full_task_past_its_memory.md).
   To count them inside would refuse the loads and saves of a full task, which are what keep its data. To set room aside for them would refuse models that run today. Each is bounded, so it costs a margin and fails no neighbour that has one.
 - **Pauses of about a second,** for a plan near the limits, a large rollback or one huge batch, are of time and not of memory. Each is one call that cannot stop half way, and slicing it is a redesign of its own. They lose nothing, and are far within the 30 s of any promise.
 - **A request that makes the kernel kill a leader** [stays open](bugs/request_that_kills_a_master_at_once_is_not_traced.md). Each way to trace it would also blame honest users for other kills.

@@ -10,4 +10,4 @@ It waited 3 s for a restore, and 7.8 and 7.0 s for two freezes of a task. Betwee
 
 **Test.** `thirty_later_steps_of_its_plan_hardly_slow_the_earliest_and_none_starves` in the worker's `executor/loops.rs`. [No bound was broken](../what-the-bound-covers.md).
 
-**Cost.** A read-only step runs at a sixteenth of its share behind another session's long run of the very same step.
+**Cost.** It slowed other sessions' read-only runs of the same step, [until those were told apart](short_step_crawls_beside_another_sessions_run_of_its_plan.md).

@@ -34,7 +34,7 @@ def shared():
         yield cluster
 
 
-@pytest.mark.parametrize(("layers", "rows"), [(3, 432_537), (15, 512)])
+@pytest.mark.parametrize(("layers", "rows"), [(3, 432_537), (18, 512)])
 def test_new_second_copies_leave_room_for_the_step(layers, rows):
     def is_mended():
         step.run(feeds)

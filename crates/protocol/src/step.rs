@@ -9,6 +9,7 @@ use stepwise_program::{EdgeId, ShardRef, TaskId};
 use stepwise_tensor::Tensor;
 
 use crate::allowance::Priority;
+use crate::client::SessionId;
 use crate::{PlanId, StepKey, Ticket, TraceId, VariableId, Version};
 
 /// Starts one attempt at a step.
@@ -32,6 +33,12 @@ pub struct Launch {
     pub tenant: Tenancy,
     /// The trace to record it in, if any.
     pub trace: Option<TraceId>,
+    /// Its session, if it writes nothing. It then need not wait for other sessions' steps of its plan.
+    #[serde(default)]
+    pub reader: Option<SessionId>,
+    /// Whether the values that its writes replace may go to disk, as pinned versions do. That is slow, so it is the last resort.
+    #[serde(default)]
+    pub may_spill: bool,
 }
 
 /// What workers know of the user whose step they run.
@@ -131,6 +138,9 @@ pub struct Shortage {
     /// Whether it would have had room but for the old versions that saves and reads keep. The task moves those to disk if it can.
     #[serde(default)]
     pub is_behind_pins: bool,
+    /// Whether the values that its writes had replaced took some of the room, and [could go to disk](Launch::may_spill).
+    #[serde(default)]
+    pub is_behind_writes: bool,
 }
 
 impl Failure {

@@ -15,6 +15,7 @@ mod inputs;
 mod invariants;
 mod marks;
 mod past;
+mod replaced;
 mod rewind;
 mod scatter;
 mod selection;
@@ -44,7 +45,7 @@ pub use self::eviction::PinnedBytes;
 pub use self::marks::Marks;
 use self::past::{Overwritten, SpareRoom, Wanted};
 pub use self::selection::{COMPACTION_CYCLE, COMPACTION_SLICES, Run, Selection};
-use self::snapshot::Snapshot;
+use self::snapshot::{Eviction, Snapshot};
 pub use self::sparse::Packing;
 pub use self::spill::SpilledWrite;
 pub use self::unsent::RowBatch;
@@ -93,6 +94,14 @@ struct Write {
     after: Version,
     /// In the order that it happened.
     overwritten: VecDeque<Overwritten>,
+    /// The position of the one that is on its way to disk, and how far it has come.
+    spilling: Option<Box<(usize, Eviction)>>,
+}
+
+impl Write {
+    fn new(before: Version, after: Version, overwritten: VecDeque<Overwritten>) -> Self {
+        Self { before, after, overwritten, spilling: None }
+    }
 }
 
 /// Whether a rollback would go back to this snapshot. A variable that is younger than the restore point goes back to
@@ -187,7 +196,7 @@ impl Shard {
         (listed * size_of::<usize>() + of_snapshots(false), of_snapshots(true))
     }
 
-    /// How much the snapshots that folds have ended since the last call had taken from the allocator.
+    /// How much the snapshots and loaded values that have ended since the last call had taken from the allocator.
     pub fn take_released_bytes(&mut self) -> usize {
         std::mem::take(&mut self.released_bytes)
     }
@@ -320,7 +329,7 @@ impl Shard {
     ) -> Result<()> {
         self.assert_can_stage(version);
         Probe::WriteStagedInSlices.hit_if(!is_last);
-        let mut write = Write { before: self.head, after: version, overwritten: VecDeque::new() };
+        let mut write = Write::new(self.head, version, VecDeque::new());
         let mut inputs = inputs.iter_mut();
         let outcome = updates.iter().try_for_each(|&kind| {
             write.overwritten.push_back(self.update(kind, &mut inputs)?);
@@ -428,6 +437,7 @@ impl Shard {
             while let Some(overwritten) = self.writes[0].overwritten.pop_front_if(|_| *budget > 0) {
                 *budget = budget.saturating_sub(overwritten.cost());
                 self.snapshots.iter_mut().for_each(|snapshot| snapshot.keep(&overwritten));
+                self.released_bytes += overwritten.heap_bytes();
                 self.spare_room.keep(overwritten);
             }
             if self.writes.pop_front_if(|write| write.overwritten.is_empty()).is_none() {
@@ -605,6 +615,11 @@ impl Shard {
 
     fn put_back(&mut self, overwritten: &Overwritten) {
         overwritten.put_back(&mut self.value);
+        if self.value.is_spilled() {
+            let (dtype, shape) = (self.value.dtype(), self.value.shape());
+            self.value =
+                Tensor::from_bytes(dtype, shape, self.value.bytes()).expect("it was in memory before");
+        }
         self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
     }
 

@@ -258,6 +258,28 @@ mod tests {
 
     proptest! {
         #[test]
+        fn replaced_values_that_go_to_disk_can_be_read_and_put_back(
+            writes in vec((vec(10..30i64, 0..8), -9f32..9.0, 0..200usize), 1..8),
+        ) {
+            let mut shard = Shard::sparse(OWN, Packing::empty(DType::F32, &[3])?, version(0));
+            // It shares nothing with the shard, which would keep that from going to disk.
+            let bytes_of = |shard: &Shard, ticket| shard.read(version(ticket)).map(|it| it.bytes().to_vec());
+            let mut expected = vec![bytes_of(&shard, 0)];
+            for (ticket, (ids, x, bytes)) in (1..).zip(writes) {
+                shard.stage(version(ticket), &[UpdateKind::ScatterAdd], &mut operands(UpdateKind::ScatterAdd, &ids, x))?;
+                expected.push(bytes_of(&shard, ticket));
+                shard.spill_replaced_slice(1 + bytes)?;
+            }
+            while shard.spill_replaced_slice(24)? {}
+            prop_assert_eq!(shard.replaced_bytes().count(), 0);
+            for (ticket, expected) in expected.iter().enumerate().rev() {
+                prop_assert_eq!(&bytes_of(&shard, ticket as u64), expected);
+                prop_assert!(shard.rewind(version(ticket as u64)) && !shard.value().is_spilled());
+                prop_assert_eq!(&bytes_of(&shard, ticket as u64), expected);
+            }
+        }
+
+        #[test]
         fn a_sparse_shard_answers_as_a_dense_one_for_every_version(
             writes in vec((0..6usize, vec(10..31i64, 0..8), prop_oneof![Just(-0f32), Just(0.0), -9f32..9.0]), 1..20),
             pin in 0..20u64,

@@ -56,7 +56,7 @@ impl Shard {
         self.assert_can_stage(version);
         if !write.has_begun {
             let overwritten = VecDeque::from([self.begin_spilled(write)?]);
-            self.log_slice(Write { before: self.head, after: version, overwritten });
+            self.log_slice(Write::new(self.head, version, overwritten));
         }
         let begun = self.writes.back_mut().filter(|_| self.is_partly_written);
         let Some(mut overwritten) = begun.and_then(|begun| begun.overwritten.pop_back()) else {
@@ -64,7 +64,7 @@ impl Shard {
         };
         let outcome = self.advance_spilled(write, &mut overwritten, most);
         self.mark(&overwritten);
-        self.log_slice(Write { before: self.head, after: version, overwritten: [overwritten].into() });
+        self.log_slice(Write::new(self.head, version, [overwritten].into()));
         let is_done = outcome?;
         Probe::WriteStagedInSlices.hit_if(!is_done);
         if is_done && is_last {

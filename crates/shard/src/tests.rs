@@ -23,6 +23,10 @@ enum Move {
     Evict {
         rows: usize,
     },
+    /// So does some more of a value that an unfolded write has replaced.
+    Spill {
+        rows: usize,
+    },
     Save {
         published: bool,
     },
@@ -46,6 +50,7 @@ fn moves() -> impl Strategy<Value = Vec<Move>> {
         1 => Just(Move::Pin),
         1 => Just(Move::Unpin),
         3 => (1..ROWS).prop_map(|rows| Move::Evict { rows }),
+        3 => (1..2 * ROWS).prop_map(|rows| Move::Spill { rows }),
         2 => any::<bool>().prop_map(|published| Move::Save { published }),
     ];
     prop::collection::vec(one, 0..90)
@@ -118,6 +123,7 @@ proptest! {
                 Move::Pin => mark.pins.push(mark.committed),
                 Move::Unpin => drop(mark.pins.pop()),
                 Move::Evict { rows } => shard.evict_slice(8 * rows).unwrap(),
+                Move::Spill { rows } => _ = shard.spill_replaced_slice(8 * rows).unwrap(),
                 Move::Stream { rows } => {
                     prop_assert!(shard.take_unsent(StreamId(2), cursor, 16).is_none());
                     let piece = shard.take_unsent(StreamId(1), cursor, 16 * rows).unwrap().unwrap();

@@ -60,6 +60,8 @@ pub(super) struct PlanEntry {
     pub refusal: Option<Refusal>,
     pub tuning: Tuning,
     pub(super) shortfalls: Shortfalls,
+    /// Whether no plan has left room for the values that its writes replace.
+    pub(super) may_spill: bool,
     pub(super) installation: Option<Installation>,
     /// What the machines already have, from which they can make their parts of its next installation.
     pub(super) base: Option<Base>,
@@ -79,6 +81,7 @@ impl PlanEntry {
             precedent: None,
             refusal: None,
             shortfalls: Shortfalls::default(),
+            may_spill: false,
             installation: None,
             base: None,
             blocker: None,

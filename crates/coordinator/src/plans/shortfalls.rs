@@ -53,6 +53,15 @@ impl Shortfalls {
 }
 
 impl Plans {
+    pub fn may_spill(&self, fingerprint: Fingerprint) -> bool {
+        self.entries.get(&fingerprint).is_some_and(|entry| entry.may_spill)
+    }
+
+    /// Lets tasks that lack room move the values that a step replaces to disk. False if they already may.
+    pub fn allow_spilling(&mut self, fingerprint: Fingerprint) -> bool {
+        !std::mem::replace(&mut self.entry(fingerprint).may_spill, true)
+    }
+
     /// Drops the plan of a step that does not fit a task. False if no other is worth trying. The next run of the step then starts
     /// afresh, since there may be more room by then.
     pub fn plan_with_less_of(&mut self, fingerprint: Fingerprint, task: TaskId) -> bool {

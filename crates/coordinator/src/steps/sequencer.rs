@@ -67,7 +67,12 @@ impl Steps {
     /// Tells every shard what it may forget, when that has changed.
     pub fn spread_watermark(&mut self, cx: &mut Context, shards: &Shards, snapshots: &Snapshots) {
         let watermark = self.watermark(cx, snapshots);
-        if watermark != self.spread && cx.now - self.spread_at >= SPREAD_EVERY {
+        // What this workspace's last steps replaced may be all that is in the way of another's lone turn.
+        let is_urgent = || {
+            self.order.running == 0
+                && self.is_held_back_from_elsewhere(cx, |task| shards.is_holder(task.machine))
+        };
+        if watermark != self.spread && (cx.now - self.spread_at >= SPREAD_EVERY || is_urgent()) {
             let epoch = cx.state(self.id).epoch;
             let mut reached_all = true;
             // Launches carry it, so while steps flow this costs the leader no message.
@@ -219,7 +224,8 @@ impl Steps {
         let pending = self.next_of(id);
         let goes_ahead = has_given_way && self.order.is_writing_any(&route.variables);
         let step = pending.step().expect("it was a step");
-        let (attempt, has_predecessor) = self.launch(cx, step, route.clone(), goes_ahead, snapshots, trace);
+        let (attempt, has_predecessor) =
+            self.launch(cx, (id, step), route.clone(), goes_ahead, (plans, snapshots), trace);
         outranked.inspect(|&width| cx.precedence.note_launched(attempt.key, width, cx.now));
         self.crashes.note_launch(key);
         self.order.push(Slot { pending, attempt: Some(attempt) });
@@ -307,10 +313,10 @@ impl Steps {
     fn launch(
         &mut self,
         cx: &mut Context,
-        step: &SubmittedStep,
+        (session, step): (SessionId, &SubmittedStep),
         route: Arc<Route>,
         goes_ahead: bool,
-        snapshots: &Snapshots,
+        (plans, snapshots): (&Plans, &Snapshots),
         trace: impl FnOnce(StepKey, &Step) -> Option<TraceId>,
     ) -> (Attempt, bool) {
         let state = cx.state(self.id);
@@ -332,6 +338,8 @@ impl Steps {
             priority: cx.priority(self.id),
             tenant: cx.tenancy(self.id),
             trace,
+            reader: route.writes.is_empty().then_some(session),
+            may_spill: plans.may_spill(step.planned.fingerprint),
         };
         cx.command_at_once(route.root, Command::Launch(launch, step.fed(cx)));
         let (outcome, parcel, reserved_number, is_withdrawn) = Default::default();

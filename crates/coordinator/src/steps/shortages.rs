@@ -98,7 +98,7 @@ impl Steps {
     }
 
     /// Whether a step in another of the owner's workspaces has a lone turn on any of these tasks, and is not outranked.
-    fn is_held_back_from_elsewhere(&self, cx: &Context, uses: impl Fn(TaskId) -> bool) -> bool {
+    pub(super) fn is_held_back_from_elsewhere(&self, cx: &Context, uses: impl Fn(TaskId) -> bool) -> bool {
         cx.lone_turns.iter().any(|(&workspace, turn)| {
             workspace != self.id
                 && cx.now < turn.ends_at

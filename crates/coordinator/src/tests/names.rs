@@ -1,8 +1,10 @@
 //! Named saves, when they are held up or sent again, the naming of damaged checkpoints, and the room that kept checkpoints take.
 
-use stepwise_protocol::client::{CallId, Checkpoint, Error, Reply, Request};
+use stepwise_protocol::client::{Allowance, CallId, Checkpoint, Error, Reply, Request, Subject};
 use stepwise_protocol::keeps::Keep;
+use stepwise_protocol::limits::Limit;
 
+use super::sharing::{adding_to, client_of};
 use super::world::{Client, World, seconds};
 
 fn kept_as(keep: Keep, full: bool) -> Request {
@@ -114,6 +116,44 @@ fn neither_names_nor_the_ends_of_loops_leave_saves_without_room_in_the_manifest(
     let listed = listed(&mut world, &mut client);
     assert!(refusals > 0 && listed.iter().filter(|it| !it.names.is_empty()).count() == 40 - refusals);
     assert!((5..40).contains(&listed.iter().filter(|it| it.ends_loop).count()));
+}
+
+#[test]
+fn a_users_workspaces_share_the_room_for_named_checkpoints() {
+    /// Names checkpoints in a new workspace until that is refused. Gives the session, how many it named, and why no more.
+    fn fill(world: &mut World, workspace: &str, user: &str) -> (Client, usize, String) {
+        let mut client = client_of(world, workspace, Some(user), adding_to("v"));
+        for count in 0.. {
+            world.run(&mut client, &count.to_string()).unwrap();
+            world.pass(seconds(1));
+            match world.call(&mut client, kept_as(Keep::Name(count.to_string()), true)) {
+                Err(Error::Checkpoint(why)) => return (client, count, why),
+                outcome => drop(outcome.unwrap()),
+            }
+        }
+        unreachable!()
+    }
+    let allow = |world: &mut World, bytes| {
+        let limits = Allowance { limits: [(Limit::RecordBytes, bytes)].into(), ..Allowance::default() };
+        let mut operator = world.client("operator");
+        world.call(&mut operator, Request::Allow(Subject::EachUser, limits)).unwrap();
+    };
+    let mut world = World::new();
+    world.settings.manifest_bytes = 64 << 10;
+    world.elect();
+    allow(&mut world, 48 << 10);
+    let (mut first, alone, _) = fill(&mut world, "first", "ada");
+    let (mut second, beside, why) = fill(&mut world, "second", "ada");
+    assert!(beside < alone && why.contains("all of your workspaces"), "{alone} {beside} {why}");
+    assert!(fill(&mut world, "other", "bob").1 > beside);
+
+    world.elect();
+    world.reconnect(&mut first);
+    world.reconnect(&mut second);
+    world.pass(seconds(1));
+    assert!(world.call(&mut second, named("more")).is_err());
+    world.call(&mut first, Request::DropWorkspace).unwrap();
+    world.call(&mut second, named("more")).unwrap();
 }
 
 fn fill_parts(world: &mut World, contents: &[u8]) {

@@ -132,6 +132,31 @@ fn a_step_is_not_blamed_for_pinned_versions_that_cannot_leave_its_way() {
 }
 
 #[test]
+fn replaced_values_may_go_to_disk_only_once_nothing_else_has_helped() {
+    for is_crowded in [false, true] {
+        let (mut world, mut client) = started();
+        world.take_launches();
+        let (call, mut tries) = (world.submit(&mut client, "large"), 0);
+        for _ in 0..20 {
+            for launch in world.take_launches() {
+                if launch.may_spill {
+                    world.stage(&launch);
+                } else {
+                    report_shortage(
+                        &mut world,
+                        &launch,
+                        Shortage { is_crowded, is_behind_writes: true, ..Shortage::default() },
+                    );
+                    tries += 1;
+                }
+            }
+            world.pass(seconds(1));
+        }
+        assert!(tries > 2 && matches!(world.reply(&client, call), Some(Ok(_))));
+    }
+}
+
+#[test]
 fn a_workspace_that_is_dropped_during_a_lone_turn_holds_nobody_up() {
     let (mut world, mut client) = started();
     let (mut dropper, mut neighbour) = (world.client("dropper"), neighbour(&mut world, "another"));

@@ -206,12 +206,14 @@ impl Workspace {
         }
     }
 
-    /// Tries a step that was refused memory alone, and then on other tasks. It fails only if neither helps.
+    /// Tries a step that was refused memory alone, then on other tasks, and then with what it replaces on disk. It fails only if none helps.
     ///
     /// Rule: a step is never blamed for the room that a save or a read has.
     fn answer_shortage(&mut self, cx: &mut Context, failed: FailedAttempt, shortage: Shortage) {
         log_in!(info, cx.state(self.id), why = failed.failure.message, "a step was refused memory");
-        if self.steps.may_fit_alone(&failed, shortage.is_crowded || shortage.is_behind_pins) {
+        let step = self.steps.work_of(&failed).0.fingerprint;
+        let is_spilling = shortage.is_behind_writes && self.plans.may_spill(step);
+        if self.steps.may_fit_alone(&failed, shortage.is_crowded || shortage.is_behind_pins || is_spilling) {
             self.plans.run_singly(failed.plan, cx.now);
             return self.steps.retry_alone(cx, &failed, false);
         }
@@ -221,12 +223,25 @@ impl Workspace {
                 .steps
                 .fail_for_now(cx, failed, |error| Error::Unavailable(format!("{why}: {error}")));
         }
-        let (planned, _) = self.steps.work_of(&failed);
+        let (planned, feeds) = self.steps.work_of(&failed);
         let (was_alone, has_fixed_sizes) = (!shortage.is_crowded, planned.has_fixed_sizes());
         if was_alone
+            && !is_spilling
             && planned.cramped_bytes.is_none()
-            && shortage.task.is_some_and(|task| self.plans.plan_with_less_of(planned.fingerprint, task))
+            && shortage.task.is_some_and(|task| self.plans.plan_with_less_of(step, task))
         {
+            return self.steps.retry_alone(cx, &failed, true);
+        }
+        if !has_fixed_sizes {
+            self.plans.forget_feeds(step, feeds);
+            if shortage
+                .task
+                .is_some_and(|task| was_alone && self.steps.retry_with_more_room(cx, &failed, task))
+            {
+                return;
+            }
+        }
+        if shortage.is_behind_writes && self.plans.allow_spilling(step) {
             self.steps.retry_alone(cx, &failed, true);
         } else if was_alone
             && has_fixed_sizes
@@ -234,12 +249,7 @@ impl Workspace {
         {
             self.steps.fail_for_now(cx, failed, Error::Placement);
         } else {
-            let (planned, feeds) = self.steps.work_of(&failed);
-            self.plans.forget_feeds(planned.fingerprint, feeds);
-            let cramped = shortage.task.filter(|_| !has_fixed_sizes && !shortage.is_crowded);
-            if !cramped.is_some_and(|task| self.steps.retry_with_more_room(cx, &failed, task)) {
-                self.blame_step(cx, failed);
-            }
+            self.blame_step(cx, failed);
         }
     }
 

@@ -94,6 +94,8 @@ pub fn launch_of(key: StepKey, plan: PlanId, versions: Vec<Version>) -> Launch {
         predecessors: Vec::new(),
         watermark: Watermark::default(),
         trace: None,
+        reader: None,
+        may_spill: false,
     }
 }
 

@@ -96,6 +96,12 @@ pub(super) fn reserve_for_write(
     shard.reserve_for_snapshots(version, rows)
 }
 
+/// Whether an action makes a new value for a whole shard, which it may do from one scalar.
+#[inline]
+pub(super) fn replaces_whole(action: &Action) -> bool {
+    matches!(action, Action::Write(_, updates) if !updates.iter().copied().all(is_scatter))
+}
+
 fn is_scatter(kind: UpdateKind) -> bool {
     matches!(kind, UpdateKind::ScatterAssign | UpdateKind::ScatterAdd)
 }

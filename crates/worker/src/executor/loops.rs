@@ -20,8 +20,8 @@ use super::run::Run;
 use super::table::Table;
 use super::{Event, Executor, RunId, Shards};
 
-/// An instruction gives this many turns in a row to an earlier step of its plan, and then takes one.
-const TURNS_GIVEN_IN_A_PLAN: u8 = 15;
+/// An instruction gives this many turns in a row to an earlier step of its line, and then takes one.
+const TURNS_GIVEN_IN_A_LINE: u8 = 15;
 
 /// An instruction that has its inputs and has not ended.
 pub(super) struct Unfinished {
@@ -87,7 +87,9 @@ impl Unfinished {
 impl Executor {
     /// Runs a slice of the instruction whose turn it is.
     pub(super) fn advance_loop(&mut self, shards: &mut Shards, events: &mut Vec<Event>) {
-        let kin_of = |run_id| self.runs.get(run_id).map(|run| (run.key.workspace, run.claim.plan)).unzip();
+        let kin_of = |run_id| {
+            self.runs.get(run_id).map(|run| (run.key.workspace, (run.claim.plan, run.reader))).unzip()
+        };
         let Some(mut turn) = take_next(&mut self.loops, kin_of) else { return };
         let run = self.runs.get(turn.run_id).expect("a loop ends with its run");
         let table = &run.table;
@@ -175,18 +177,19 @@ impl Executor {
 /// The instruction that has waited longest, unless it gives its turn to the earliest step of its workspace, as it does every other time.
 ///
 /// Later steps may have to wait for that one, so however many there are, it keeps over half of their turns. Other workspaces lose none.
-/// A step nearly always has to wait for the earlier ones of its own plan, so it gives those nearly all its other turns.
-fn take_next<W: PartialEq, P: PartialEq>(
+/// A plan's steps are one *line* if it writes, and otherwise one for each session. A step cannot commit before the earlier ones
+/// of its line, so it gives those nearly all its other turns.
+fn take_next<W: PartialEq, L: PartialEq>(
     loops: &mut VecDeque<Unfinished>,
-    workspace_and_plan_of: impl Fn(RunId) -> (W, P),
+    workspace_and_line_of: impl Fn(RunId) -> (W, L),
 ) -> Option<Unfinished> {
     let first = loops.front()?;
-    let (workspace, plan) = workspace_and_plan_of(first.run_id);
+    let (workspace, line) = workspace_and_line_of(first.run_id);
     let is_earlier = |other: &Unfinished| {
         other.run_id < first.run_id
             && match first.turns_given {
-                0 => workspace_and_plan_of(other.run_id).0 == workspace,
-                1..TURNS_GIVEN_IN_A_PLAN => workspace_and_plan_of(other.run_id).1 == plan,
+                0 => workspace_and_line_of(other.run_id).0 == workspace,
+                1..TURNS_GIVEN_IN_A_LINE => workspace_and_line_of(other.run_id).1 == line,
                 _ => false,
             }
     };

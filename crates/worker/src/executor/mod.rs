@@ -379,14 +379,17 @@ impl Executor {
             return failure.shortage;
         }
         let has_other_runs = self.runs.iter().any(|(_, other)| other.tenant.id == run.tenant.id);
+        let (own_bytes, others_matter) = self.memory.as_ref()?.replaced_beside(run.key);
         let is_crowded = has_other_runs
+            || others_matter
             || self.background.runs_another(run.tenant.id, run_id)
             || holder.is_beside_others();
         let is_behind_pins = holder.was_behind_pins() || failure.shortage.is_some_and(|it| it.is_behind_pins);
         if let Some(memory) = self.memory.as_mut().filter(|_| is_behind_pins) {
             memory.want_room_for(holder, self.recorder.now());
         }
-        Some(Shortage { task: None, is_crowded, is_behind_pins })
+        let is_behind_pins = is_behind_pins && !self.memory.as_ref()?.pins_only_replaced_values();
+        Some(Shortage { task: None, is_crowded, is_behind_pins, is_behind_writes: own_bytes > 0 })
     }
 
     fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {

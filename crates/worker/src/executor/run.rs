@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stepwise_protocol::client::Priority;
+use stepwise_protocol::client::{Priority, SessionId};
 use stepwise_protocol::step::{Launch, Tenancy, Transfer};
 use stepwise_protocol::{StepKey, Ticket, TraceId, Version};
 use stepwise_tensor::{Tensor, prefetch_all};
@@ -24,6 +24,8 @@ pub(super) struct Run {
     pub(super) claim: Claim,
     pub(super) priority: Priority,
     pub(super) tenant: Tenancy,
+    /// See [`Launch::reader`].
+    pub(super) reader: Option<SessionId>,
     /// Who is charged for its tensors, if memory is limited here.
     pub(super) holder: Option<Arc<Holder>>,
     pub(super) observation: Observation,
@@ -56,6 +58,7 @@ impl Run {
             claim,
             priority: launch.priority,
             tenant: launch.tenant,
+            reader: launch.reader,
             holder: None,
             observation,
             trace: launch.trace,

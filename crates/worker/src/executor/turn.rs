@@ -272,10 +272,16 @@ impl Turn<'_> {
             if let Some(shard) = self.shards.get_mut(&(workspace, shard)) {
                 large_rows::reserve_for_write(action, inputs, (shard, run.key.version())).map_err(
                     |error| Failure {
-                        shortage: Some(Shortage { task: None, is_crowded: true, is_behind_pins: true }),
+                        shortage: Some(Shortage {
+                            is_crowded: true,
+                            is_behind_pins: true,
+                            ..Shortage::default()
+                        }),
                         ..Failure::new(instruction.node, error)
                     },
                 )?;
+                self.is_clock_due |= large_rows::replaces_whole(action)
+                    && shard.value().bytes().len() >= LONG_INSTRUCTION_BYTES;
                 if let Some(work) = large_rows::instead_of(action, inputs, (shard, version), self.longest) {
                     return Ok(Started::Deferred(work));
                 }

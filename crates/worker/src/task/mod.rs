@@ -78,6 +78,8 @@ impl From<Event> for TaskOutput {
 
 /// Each launch that has not been folded keeps about one more write.
 const MOST_UNFOLDED: usize = 8;
+/// Preloads leave one part in this many of a task's memory for parts on their way from the store.
+const PARTS_SHARE: usize = 4;
 
 /// What a workspace's shards have yet to do, because large writes are still being undone.
 struct Undoing {
@@ -470,11 +472,12 @@ impl Task {
         }
     }
 
-    /// Rule: the leader keeps no room for a preload, so it gives way to any shard or step that needs the memory.
+    /// Rule: the leader keeps no room for a preload, so it gives way to any shard or step that needs the memory, and leaves room
+    /// for the parts that are being read.
     fn room_for_preloads(&self) -> usize {
         let held: usize = self.shards.values().map(|shard| shard.value().bytes().len()).sum();
         let taken = held + self.chores.coming_bytes() + self.streams.incoming_bytes() + self.lagging.bytes();
-        self.memory_bytes.unwrap_or(usize::MAX).saturating_sub(taken)
+        self.memory_bytes.map_or(usize::MAX, |bytes| bytes - bytes / PARTS_SHARE).saturating_sub(taken)
     }
 
     fn drop_preloads(&mut self) {

@@ -671,8 +671,9 @@ fn serve_fork(task: &mut Task, meanwhile: impl Fn(&mut Task, usize)) -> (usize, 
     }
 }
 
-/// Links a fork's parts and then loads its shard, on a task of so many bytes. Gives how many parts the load read.
-fn reads_after_a_fork(memory_bytes: usize, meanwhile: impl Fn(&mut Task, usize)) -> usize {
+/// Links a fork's parts and then loads its shard, on a task of which three quarters are so many bytes. Gives how many parts the load read.
+fn reads_after_a_fork(room: usize, meanwhile: impl Fn(&mut Task, usize)) -> usize {
+    let memory_bytes = room + room / 3;
     let mut task = Task { memory_bytes: Some(memory_bytes), ..Task::default() };
     let Recipe { dtype, shape, rows, source: Source { init, parts }, .. } = forked("source/");
     let (prefix, fit, from) = ("fork/".into(), stepwise_graph::Fit::Exact, ImportFrom::Parts(parts));

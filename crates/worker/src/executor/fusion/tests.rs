@@ -51,6 +51,8 @@ impl Bench {
             priority,
             tenant: Default::default(),
             trace: None,
+            reader: None,
+            may_spill: false,
         };
         assert!(self.executor.launch(&launch, vec![]));
     }

@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use stepwise_graph::NodeId;
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::{Failure, Launch, Shortage};
-use stepwise_protocol::{PlanId, WorkspaceId};
+use stepwise_protocol::{PlanId, StepKey, Version, WorkspaceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::account::{Account, Charging, charging};
 use stepwise_tensor::{Result, Tensor, TensorError, ensure, is_in_pool, leave_pool_room};
@@ -65,6 +65,12 @@ pub(super) struct Memory {
     wants: BTreeMap<u32, Want>,
     /// Whether a write has lacked room for the copies that pinned versions would take of it.
     pins_hinder_writes: bool,
+    /// The whole values that each step's writes have replaced, and that shards keep until they hear of its commit.
+    replaced: BTreeMap<(WorkspaceId, Version), usize>,
+    /// The installed plans whose steps may spill those. In their workspaces they count as pinned.
+    spilling: BTreeMap<PlanId, WorkspaceId>,
+    /// Whether nothing else is pinned, in memory or on disk.
+    pins_only_replaced_values: bool,
 }
 
 struct Budget {
@@ -75,8 +81,10 @@ struct Budget {
     pinned: AtomicUsize,
     /// What all steps hold.
     used: AtomicUsize,
-    /// Whether a fold has made copies that the last measurement lacks.
+    /// Whether a fold has made copies that the last measurement lacks, or writes have made enough to matter.
     is_stale: AtomicBool,
+    /// What writes have made since that measurement.
+    written: AtomicUsize,
     holders: Mutex<Vec<Weak<Holder>>>,
 }
 
@@ -102,11 +110,14 @@ struct Held {
     values: usize,
     /// What is kept beside those, outside any tensor.
     past: usize,
+    /// Their old whole values. The account of writes lacks those that were loaded or streamed.
+    old_values: usize,
     pinned_on_disk: usize,
 }
 
 /// A write is never refused memory, since it cannot stop half way.
 struct Writes {
+    budget: Arc<Budget>,
     bytes: AtomicUsize,
     disk: Arc<Disk>,
 }
@@ -116,14 +127,30 @@ struct Folds(Arc<Holder>);
 
 impl Memory {
     pub fn new(limit: usize) -> Self {
-        let (taken, pinned, used, is_stale, holders) = Default::default();
-        let budget = Arc::new(Budget { limit, taken, pinned, used, is_stale, holders });
+        let (taken, pinned, used, is_stale, written, holders) = Default::default();
+        let budget = Arc::new(Budget { limit, taken, pinned, used, is_stale, written, holders });
         let (owners, programs, buffers, measured, measured_shards, wants, pins_hinder_writes) =
             Default::default();
-        Self { budget, owners, programs, buffers, measured, measured_shards, wants, pins_hinder_writes }
+        let (replaced, spilling, pins_only_replaced_values) = Default::default();
+        Self {
+            budget,
+            owners,
+            programs,
+            buffers,
+            measured,
+            measured_shards,
+            wants,
+            pins_hinder_writes,
+            replaced,
+            spilling,
+            pins_only_replaced_values,
+        }
     }
 
     pub fn holder_for(&mut self, launch: &Launch) -> Arc<Holder> {
+        if launch.may_spill {
+            self.spilling.insert(launch.plan, launch.key.workspace);
+        }
         let holder =
             self.owners.entry(launch.key.workspace).or_insert_with(|| self.budget.holder(launch.tenant.id));
         holder.level.store(launch.priority as usize, Relaxed);
@@ -150,6 +177,7 @@ impl Memory {
 
     pub fn forget_program(&mut self, plan: PlanId) {
         self.programs.remove(&plan);
+        self.spilling.remove(&plan);
         self.measured = 0..0;
     }
 
@@ -161,8 +189,15 @@ impl Memory {
         self.budget.has_room_for(bytes)
     }
 
+    /// What a step's writes had replaced at the last measurement, and whether other steps' had replaced enough to matter.
+    pub fn replaced_beside(&self, step: StepKey) -> (usize, bool) {
+        let own = self.replaced.get(&(step.workspace, step.version())).copied().unwrap_or(0);
+        (own, self.replaced.values().sum::<usize>() - own > self.budget.limit / SLACK)
+    }
+
     pub fn forget_programs(&mut self) {
         self.programs.clear();
+        self.spilling.clear();
         self.measured = 0..0;
     }
 
@@ -181,6 +216,7 @@ impl Memory {
     #[inline(never)]
     fn measure_now(&mut self, shards: &mut Shards, now: i64) {
         self.budget.is_stale.store(false, Relaxed);
+        self.budget.written.store(0, Relaxed);
         let mut old = self.count(shards);
         // One slice each time keeps ahead of most jobs. Steps wait for more only if they would otherwise fail.
         while !self.budget.has_room_for(old / PINNED_PER_FREE) && self.spill_some(shards) {
@@ -202,14 +238,22 @@ impl Memory {
     /// Notes what shards, programs and old versions take, and gives the last of those.
     fn count(&mut self, shards: &mut Shards) -> usize {
         let mut held = BTreeMap::<Option<u32>, Held>::new();
-        let (mut optional, mut pooled, mut pinned) = (0, 0, 0);
+        let (mut optional, mut pooled, mut pinned, mut spillable) = (0, 0, 0, 0);
         self.pins_hinder_writes = false;
-        for ((workspace, _), shard) in shards.iter() {
+        self.replaced.clear();
+        for ((workspace, _), shard) in shards.iter_mut() {
+            let mut replaced = 0;
+            for (version, bytes) in shard.replaced_bytes() {
+                replaced += bytes;
+                *self.replaced.entry((*workspace, version)).or_default() += bytes;
+            }
+            spillable += self.spillable_bytes(*workspace, shard);
             let own = held.entry(self.owners.get(workspace).map(|holder| holder.id)).or_default();
             let ((needed, spare), pins) = (shard.past_bytes(), shard.pinned_bytes());
             own.values += shard.value().bytes().len();
             pooled += if is_in_pool(shard.value().bytes()) { shard.value().bytes().len() } else { 0 };
             own.past += needed;
+            own.old_values += replaced + shard.pinned_whole_bytes();
             own.pinned_on_disk += pins.on_disk;
             pinned += pins.in_memory;
             self.pins_hinder_writes |= pins.hinder_writes;
@@ -222,8 +266,9 @@ impl Memory {
             values_by_level[holder.level.load(Relaxed)] += held.get(&Some(id)).map_or(0, |own| own.values);
         }
         for (id, holder) in holders {
-            let Held { values, past, pinned_on_disk } = held.get(&Some(id)).copied().unwrap_or_default();
-            let retained = holder.writes.bytes.load(Relaxed).saturating_sub(values) + past;
+            let Held { values, past, old_values, pinned_on_disk } =
+                held.get(&Some(id)).copied().unwrap_or_default();
+            let retained = holder.writes.bytes.load(Relaxed).saturating_sub(values).max(old_values) + past;
             holder.retained.store(retained + self.buffers.get(&id).unwrap_or(&0), Relaxed);
             let at_or_above: usize = values_by_level[holder.level.load(Relaxed)..].iter().sum();
             holder.writes.disk.reserved.store(at_or_above - values, Relaxed);
@@ -232,7 +277,11 @@ impl Memory {
         }
         let taken = values + old + self.programs.values().sum::<usize>();
         self.budget.taken.store(taken, Relaxed);
-        self.budget.pinned.store(pinned.min(old), Relaxed);
+        self.budget.pinned.store((pinned + spillable).min(old), Relaxed);
+        self.pins_only_replaced_values = spillable > 0
+            && pinned == 0
+            && !self.pins_hinder_writes
+            && held.values().all(|it| it.pinned_on_disk == 0);
         leave_pool_room(self.budget.limit.saturating_sub(taken + optional - pooled));
         if optional > 0 && !self.budget.has_room_for(optional) {
             shards.values_mut().for_each(Shard::forget_restore_point);
@@ -253,7 +302,11 @@ impl Budget {
         holders.retain(|holder| holder.strong_count() > 0);
         holders.iter().filter_map(Weak::upgrade).find(|holder| holder.id == id).unwrap_or_else(|| {
             let (steps, retained, level, was_refused, refused_bytes) = Default::default();
-            let writes = Arc::new(Writes { bytes: 0.into(), disk: Arc::new(Disk::new(self.limit)) });
+            let writes = Arc::new(Writes {
+                budget: self.clone(),
+                bytes: 0.into(),
+                disk: Arc::new(Disk::new(self.limit)),
+            });
             let budget = self.clone();
             let holder =
                 Arc::new(Holder { id, budget, steps, writes, retained, level, was_refused, refused_bytes });
@@ -400,6 +453,9 @@ impl Account for Writes {
 
     fn charge(&self, bytes: usize) {
         self.bytes.fetch_add(bytes, Relaxed);
+        if self.budget.written.fetch_add(bytes, Relaxed) + bytes > self.budget.limit / SLACK {
+            self.budget.is_stale.store(true, Relaxed);
+        }
     }
 
     fn refund(&self, bytes: usize) {

@@ -3,8 +3,13 @@
 //! Rule: a step never fails for memory that a save or a read holds. Its refusal says that those were in the way, so the leader tries
 //! it again, and the task remembers how much room its user wants. That user's turns then go to moving pinned versions to disk, until
 //! there is so much. Other users' steps go on between the slices.
+//!
+//! The values that a step's own writes replace follow the same rule, once the leader has found no other way to make it fit.
 
 use std::sync::atomic::Ordering::Relaxed;
+
+use stepwise_protocol::WorkspaceId;
+use stepwise_shard::Shard;
 
 use super::{Holder, Memory, SLACK, Shards};
 
@@ -12,6 +17,8 @@ use super::{Holder, Memory, SLACK, Shards};
 const WANTED_FOR: i64 = 600_000_000_000;
 /// How much of a pinned version goes to disk in one turn.
 const SLICE_BYTES: usize = 4 << 20;
+/// A file takes a page at least, so a shard whose writes have replaced less keeps that in memory.
+const LEAST_SPILLED_BYTES: usize = 4 << 10;
 
 /// The room that one user's steps want beside pinned versions.
 #[derive(Clone, Copy, Default)]
@@ -27,7 +34,12 @@ impl Memory {
         !self.wants.is_empty()
     }
 
-    /// Notes that they are in this user's. A refusal shows only part of what a step needs, so it is given twice that.
+    /// Whether all that could go to disk is what steps have replaced, so that no save or read can be to blame for a shortage.
+    pub fn pins_only_replaced_values(&self) -> bool {
+        self.pins_only_replaced_values
+    }
+
+    /// Notes that pinned versions are in this user's way. A refusal shows only part of what a step needs, so it is given twice that.
     pub fn want_room_for(&mut self, holder: &Holder, now: i64) {
         let want = self.wants.entry(holder.id).or_default();
         let bytes = holder.refused_bytes.load(Relaxed).saturating_mul(2).max(self.budget.limit / SLACK);
@@ -41,7 +53,10 @@ impl Memory {
         let Some(want) = self.wants.get(&holder.id) else { return false };
         let lacks_room = !self.budget.has_room_for(want.bytes.saturating_sub(holder.steps.load(Relaxed)));
         let is_wanted = self.pins_hinder_writes || lacks_room && self.budget.pinned.load(Relaxed) > 0;
-        let has_moved = is_wanted && (lacks_room && self.spill_some(shards) || self.evict_some(shards));
+        let has_moved = is_wanted
+            && (lacks_room && self.spill_some(shards)
+                || self.evict_some(shards)
+                || lacks_room && self.spill_replaced(shards));
         if has_moved {
             self.count(shards);
         }
@@ -55,6 +70,21 @@ impl Memory {
         shards.iter_mut().any(|((workspace, _), shard)| {
             let _charging = self.owners.get(workspace).map(|holder| holder.charging_writes(&[]));
             shard.spill_pinned_rows().unwrap_or(false)
+        })
+    }
+
+    /// How much of what a shard's writes have replaced may go to disk.
+    pub(super) fn spillable_bytes(&self, workspace: WorkspaceId, shard: &mut Shard) -> usize {
+        let may_spill = self.spilling.values().any(|&it| it == workspace);
+        may_spill.then(|| shard.spillable_bytes()).filter(|&bytes| bytes >= LEAST_SPILLED_BYTES).unwrap_or(0)
+    }
+
+    fn spill_replaced(&self, shards: &mut Shards) -> bool {
+        shards.iter_mut().any(|(&(workspace, _), shard)| {
+            self.spillable_bytes(workspace, shard) > 0 && {
+                let _charging = self.owners.get(&workspace).map(|holder| holder.charging_writes(&[]));
+                shard.spill_replaced_slice(SLICE_BYTES).unwrap_or(false)
+            }
         })
     }
 
