@@ -139,6 +139,28 @@ fn a_whole_log_is_not_given_up_for_a_backup_of_another_lineage() {
 }
 
 #[test]
+fn nor_is_one_that_has_confirmed_only_a_step() {
+    let (mut world, _) = resting();
+    let oldest = world.store.clone();
+    world.elect();
+    save_step(&mut world, "theirs");
+    let diverged = world.store.clone();
+    world.put_back(oldest);
+    lose_log_and_agents(&mut world);
+    let mut client = world.client("ours");
+    world.run(&mut client, "ours").unwrap();
+    let own = world.store.clone();
+    world.put_back(diverged);
+    world.pass(seconds(10));
+    assert!(world.ledger.is_fenced_out);
+    world.put_back(own);
+    world.pass(seconds(10));
+    world.reconnect(&mut client);
+    world.call(&mut client, Request::Save).unwrap();
+    assert_eq!(world.history(&mut client), ["a", "ours"]);
+}
+
+#[test]
 fn a_memo_that_comes_late_drops_nothing_that_was_saved_since_the_backup_came_back() {
     // In the first two cases a new workspace gets the very folder of the dropped one.
     for (is_in_backup, elections) in [(false, 0), (false, 2), (true, 0), (true, 2)] {

@@ -84,7 +84,7 @@ impl Claim {
             Stage::Judge(head)
                 if cx.ledger.lives.has_had(cx.ledger.lineage.last)
                     && head.lineage.has_diverged_from(&cx.ledger.lineage)
-                    && has_saves_of_its_own(&cx.ledger) =>
+                    && has_served(&cx.ledger) =>
             {
                 return self.leave_untouched(cx, fence_path(cx.ledger.lineage.last));
             }
@@ -194,20 +194,21 @@ fn find_lack(ledger: &Ledger, head: &Head, paths: &[String]) -> Option<String> {
 
 /// Gives up a log that the store has parted from. The next coordinator recovers from the store.
 ///
-/// Rule: a whole log that has made saves is never given up for a backup, since its shards may be their only copy. It waits for another.
+/// Rule: a whole log that has served clients is never given up for a backup, since it may be the only record of what they were told. It waits for another.
 pub(super) fn leave_lineage(cx: &mut Context) {
-    if cx.ledger.lives.has_only_followed() && has_saves_of_its_own(&cx.ledger) {
+    if cx.ledger.lives.has_only_followed() && has_served(&cx.ledger) {
         return yield_store(cx);
     }
     cx.record(Change::Diverged);
     distrust_log(cx, "another lineage in the store");
 }
 
-/// Whether the log is whole, and keeps a checkpoint that it has made itself.
-fn has_saves_of_its_own(ledger: &Ledger) -> bool {
-    let mut checkpoints = ledger.workspaces.values().flat_map(|state| &state.metadata.checkpoints);
-    let log_of = |token| ledger.lineage.holder_of(token).map(|holder| holder.log);
-    ledger.claimed.is_some() && checkpoints.any(|state| log_of(state.serial.token) == ledger.log)
+/// Whether the log is whole, has held a token, and has anything to lose.
+fn has_served(ledger: &Ledger) -> bool {
+    let is_blank = ledger.next_workspace == Default::default() && ledger.allowances.is_empty();
+    !is_blank
+        && ledger.claimed.is_some()
+        && ledger.lineage.last_holder().is_some_and(|it| Some(it.log) == ledger.log)
 }
 
 /// Whether the store's highest fence shows that another cluster has taken it from this one.
