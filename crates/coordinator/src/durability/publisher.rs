@@ -149,21 +149,40 @@ impl Publisher {
     pub fn rewrite_record(&mut self, cx: &mut Context, path: &str) {
         if self.index_paths(cx).iter().any(|it| it == path) {
             tracing::warn!(path, "an index is missing or damaged, and will be written again");
-            (self.indexes, self.has_indexed) = (Indexes::default(), false);
+            self.forget_indexes();
         } else if let Some(intact) = cx.metadata(self.id).history_paths().iter().position(|it| it == path) {
             tracing::warn!(path, "a file of history is missing or damaged, and will be written again");
-            self.writing.take_if(|writing| matches!(writing, Writing::History { .. }));
-            cx.edit(self.id, Edit::Unarchived(intact));
-        } else {
-            return;
+            self.forget_history(cx, intact);
         }
+    }
+
+    fn forget_indexes(&mut self) {
+        (self.indexes, self.has_indexed, self.has_changed) = (Indexes::default(), false, true);
+        self.collector.note_old_records();
+    }
+
+    fn forget_history(&mut self, cx: &mut Context, kept: usize) {
+        self.writing.take_if(|writing| matches!(writing, Writing::History { .. }));
+        cx.edit(self.id, Edit::Unarchived(kept));
         self.has_changed = true;
         self.collector.note_old_records();
+    }
+
+    /// Rule: a full save needs no file that is older than it, so the history and the indexes are written again beside its parts.
+    fn follow_full_save(&mut self, cx: &mut Context) {
+        let Some(since) = cx.state(self.id).saving.full_since() else { return };
+        if cx.metadata(self.id).archives.first().is_some_and(|oldest| oldest.serial <= since) {
+            self.forget_history(cx, 0);
+        }
+        if self.indexes.serials().first().is_some_and(|&oldest| oldest <= since) {
+            self.forget_indexes();
+        }
     }
 
     /// Begins the next write, if a manifest is due or `is_wanted` at once.
     pub fn advance(&mut self, cx: &mut Context, is_wanted: bool, unrecorded: impl FnOnce() -> Unrecorded) {
         self.inspector.advance(cx);
+        self.follow_full_save(cx);
         if matches!(self.writing, Some(Writing::History { is_long: true, .. })) {
             // A file that is tried again shows nothing until it has been written.
             self.long_history_at = self.answered_at.and(Some(cx.now));
