@@ -55,7 +55,7 @@ async fn bytes_of(store: &Store, owner: Option<&str>) -> Result<u64> {
 }
 
 /// A running cluster may replace it between the listing and the reading.
-async fn newest_of(store: &Store, stem: &str) -> Result<Option<Vec<u8>>> {
+pub(super) async fn newest_of(store: &Store, stem: &str) -> Result<Option<Vec<u8>>> {
     let mut tried = None;
     loop {
         let paths = store.list(&stepwise_ledger::manifest::manifests_of(stem)).await?;

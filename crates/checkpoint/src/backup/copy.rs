@@ -3,10 +3,14 @@
 //! A mark comes first and the manifest last, and no file is replaced. The mark stays until a cluster has taken the workspace in.
 
 use stepwise_ledger::format;
-use stepwise_ledger::manifest::{self, FENCES, ManifestName, RANGE_TOMBSTONES, Serial};
+use stepwise_ledger::manifest::{self, FENCES, ManifestName, Serial};
+use stepwise_ledger::workspace::Metadata;
 
 use super::{Backup, Copied, Findings, admission};
 use crate::{Result, Store, StoreError, manifests};
+
+/// The highest count that a name has digits for. No leader gets that far.
+const LAST_COUNT: u64 = 9_999_999_999;
 
 impl Backup {
     /// Adds its workspace to the present life of a store that has no record of that name. A cluster takes it in when it is first opened.
@@ -20,7 +24,7 @@ impl Backup {
             return refuse("it is no checkpoint store yet. Start a cluster on it first");
         }
         let (newest, bytes) = self.manifests.last().expect("it has a workspace");
-        if !serials_of(&target, &newest.stem).await?.is_empty() {
+        if !names_of(&target, &newest.stem).await?.is_empty() {
             return refuse("it has or has had a workspace of that name");
         }
         let metadata = manifests::decode(&self.source, bytes).await?.and_then(|(decoded, _)| decoded.whole());
@@ -31,23 +35,42 @@ impl Backup {
         }
         // Rule: a copy that is refused leaves nothing. What it had written could not be deleted safely, since another may be running.
         self.require(&self.check().await?, true)?;
-        let name =
-            ManifestName { serial: newest.serial.max(recent_serial(&target).await?), ..newest.clone() };
-        add_file(&target, &name.copy_mark(), Vec::new()).await?;
+        add_file(&target, &name_of_copy(&target, newest).await?.copy_mark(), Vec::new()).await?;
         let findings = self.copy_files(Some(&target), &mut Copied::new()).await?;
         self.require(&findings, true)?;
-        if !serials_of(&target, &name.stem).await?.is_empty() {
-            return refuse(OVERTAKEN);
+        metadata.note_read_from_backup();
+        if publish(&target, newest, metadata).await? { Ok(findings) } else { refuse(OVERTAKEN) }
+    }
+}
+
+/// Writes the manifest, and says whether the store then has the copy under its name.
+///
+/// Rule: a copy counts once its manifest has landed within the term whose last serial number it has. It then outranks all that is on its
+/// way from that term, and every later leader lists it. So a later range tombstone that does not spare it tells of its drop.
+async fn publish(store: &Store, source: &ManifestName, mut metadata: Metadata) -> Result<bool> {
+    let mut written = Vec::new();
+    loop {
+        let name = name_of_copy(store, source).await?;
+        let others = names_of(store, &name.stem).await?.into_iter().filter(|it| !written.contains(it));
+        if let Some(other) = others.max() {
+            // A command that was held up must not outrank what has been saved meanwhile.
+            store.delete(written.iter().filter(|&it| *it > other).map(ManifestName::path).collect()).await?;
+            return Ok(!written.is_empty() && has_folder(store, &name.stem, &metadata.folder).await?);
+        }
+        if written.contains(&name) {
+            return Ok(true);
         }
         metadata.serial = name.serial;
-        metadata.note_read_from_backup();
-        add_file(&target, &name.path(), format::encode_manifest(&metadata, metadata.committed)).await?;
-        // A command that was held up just then must not outrank what has been saved meanwhile.
-        if serials_of(&target, &name.stem).await?.iter().any(|&other| other < name.serial) {
-            return target.delete(vec![name.path()]).await.and(refuse(OVERTAKEN));
-        }
-        Ok(findings)
+        add_file(store, &name.copy_mark(), Vec::new()).await?;
+        add_file(store, &name.path(), format::encode_manifest(&metadata, metadata.committed)).await?;
+        written.push(name);
     }
+}
+
+/// Whether the newest manifest with this stem is of this folder.
+async fn has_folder(store: &Store, stem: &str, folder: &str) -> Result<bool> {
+    let Some(bytes) = admission::newest_of(store, stem).await? else { return Ok(false) };
+    Ok(manifests::decode(store, &bytes).await?.is_ok_and(|(it, _)| it.metadata.folder == folder))
 }
 
 pub(super) async fn add_file(target: &Store, path: &str, bytes: Vec<u8>) -> Result<()> {
@@ -61,15 +84,14 @@ pub(super) async fn add_file(target: &Store, path: &str, bytes: Vec<u8>) -> Resu
 }
 
 /// Those of the manifests and tombstones with this stem.
-async fn serials_of(store: &Store, stem: &str) -> Result<Vec<Serial>> {
+async fn names_of(store: &Store, stem: &str) -> Result<Vec<ManifestName>> {
     let paths = store.list(&manifest::manifests_of(stem)).await?;
-    Ok(paths.iter().filter_map(|path| Some(ManifestName::parse(path)?.serial)).collect())
+    Ok(paths.iter().filter_map(|path| ManifestName::parse(path)).collect())
 }
 
-/// A serial number that the store's log has reached. It shows a copy to be later than the drops whose tombstones have gone, even in a backup.
-async fn recent_serial(store: &Store) -> Result<Serial> {
+/// It has the last serial number of the store's present term, unless the source's is higher.
+async fn name_of_copy(store: &Store, source: &ManifestName) -> Result<ManifestName> {
     let fences = store.list(FENCES).await?;
-    let terms =
-        fences.iter().filter_map(|path| Some(Serial { token: manifest::fence_token(path)?, count: 0 }));
-    Ok(terms.chain(serials_of(store, RANGE_TOMBSTONES).await?).max().unwrap_or_default())
+    let token = fences.iter().filter_map(|path| manifest::fence_token(path)).max().unwrap_or_default();
+    Ok(ManifestName { serial: source.serial.max(Serial { token, count: LAST_COUNT }), ..source.clone() })
 }

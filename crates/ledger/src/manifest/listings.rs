@@ -22,7 +22,7 @@ impl Marks {
         Self { put_back: marked(BACKUP_SUFFIX), copied: marked(COPY_SUFFIX) }
     }
 
-    /// Rule: a copy's serial number is another store's. So it is no late write of this one's, and no range tombstone drops it.
+    /// Rule: no leader of this store has taken a copy's serial number. So it is no late write, and no sign of an old log.
     pub fn is_copy(&self, name: &ManifestName) -> bool {
         self.copied.contains(name)
     }

@@ -43,6 +43,9 @@ pub(in crate::durability) struct FencedWrite {
     call: Option<StoreCallId>,
     /// The listing that comes before it is sent, and the manifest before it. If that was of this life, it or a later one must show.
     look_back: Option<(StoreCallId, ManifestName)>,
+    /// Whether a copy may race with it, since the store may have nothing under its stem, and the listing that then follows its write.
+    may_meet_copy: bool,
+    look_again: Option<StoreCallId>,
 }
 
 /// Leaves the store to the cluster that has claimed a later token. If that was only this leader's successor, the record never
@@ -82,7 +85,9 @@ impl FencedWrite {
             let call = cx.read_store(listener, StoreCall::List(manifests_of(&name.stem)), true);
             (call, ManifestName { serial, ..name.clone() })
         });
-        Self { name, token, listener, unsent: Some(bytes), call, look_back }
+        let may_meet_copy = name.is_tombstone
+            || listener.is_some() && last.is_none_or(|serial| !cx.ledger.lives.must_have(serial));
+        Self { name, token, listener, unsent: Some(bytes), call, look_back, may_meet_copy, look_again: None }
     }
 
     pub fn name(&self) -> &ManifestName {
@@ -90,12 +95,22 @@ impl FencedWrite {
     }
 
     pub fn awaits(&self, call: StoreCallId) -> bool {
-        self.call == Some(call) || self.look_back.as_ref().is_some_and(|(awaited, _)| *awaited == call)
+        [self.call, self.look_again].contains(&Some(call))
+            || self.look_back.as_ref().is_some_and(|(awaited, _)| *awaited == call)
     }
 
     /// Takes the answer to a call that it awaits.
     pub fn on_answer(&mut self, cx: &mut Context, answer: &StoreResult) -> Progress {
         match answer {
+            // Rule: of this and a copy that race, at most one counts. Each is written before its writer looks for the other.
+            Ok(StoreOutput::Listed(paths)) if self.look_again.take().is_some() => {
+                let newest = paths.iter().filter_map(|path| ManifestName::parse(path)).max();
+                if newest.is_some_and(|newest| Marks::among(paths).is_new_copy(&newest)) {
+                    resign(cx);
+                } else if self.call.is_none() {
+                    return Progress::Done;
+                }
+            }
             Ok(StoreOutput::Listed(paths)) => {
                 let (_, last) = self.look_back.take().expect("only that call lists");
                 let newest = paths.iter().filter_map(|path| ManifestName::parse(path)).max();
@@ -120,8 +135,17 @@ impl FencedWrite {
                 }
             }
             // Nobody else can have this name, so if it was taken, it was by the store client's own retry.
-            Ok(StoreOutput::Created(_)) => self.call = Some(read_fence(cx, self.listener, self.token.next())),
+            Ok(StoreOutput::Created(_)) => {
+                self.call = Some(read_fence(cx, self.listener, self.token.next()));
+                let listing = StoreCall::List(manifests_of(&self.name.stem));
+                self.look_again = self.may_meet_copy.then(|| cx.read_store(self.listener, listing, true));
+            }
             // Rule: a manifest counts only if the next fence is still absent after it was written.
+            Ok(StoreOutput::Got(None))
+                if self.look_again.is_some() || self.may_meet_copy && cx.is_resigning =>
+            {
+                self.call = None;
+            }
             Ok(StoreOutput::Got(None)) => return Progress::Done,
             Ok(StoreOutput::Got(Some(_))) => {
                 yield_store(cx);

@@ -15,9 +15,8 @@ use crate::durability::findings::distrust_log;
 /// Takes the stems whose newest manifests are such copies, and says whether it has left them to the next coordinator.
 pub(super) fn make_way(cx: &mut Context, copied: &BTreeSet<&str>) -> bool {
     let is_copied = |folder: &str| copied.contains(stem_of_folder(folder));
-    // What is left of a drop that has counted must not delete the copy.
-    let has_counted = |folder: &&String| cx.ledger.past_drops.tombstone_of(folder).is_some();
-    let drops = cx.ledger.dropped.keys().filter(has_counted).filter(|it| is_copied(it));
+    // What is left of a drop must not take the copy.
+    let drops = cx.ledger.dropped.keys().filter(|it| is_copied(it));
     Vec::from_iter(drops.cloned()).into_iter().for_each(|folder| cx.record(Change::FilesDeleted(folder)));
 
     // One with no manifest of its own may be the copy itself, which an earlier leader took in.

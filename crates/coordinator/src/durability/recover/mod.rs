@@ -252,7 +252,14 @@ impl Recovery {
             note_regression(cx, Regression { lacks, is_hidden: false });
             return Stage::Done;
         }
-        let copied = newest().filter(|name| self.marks.is_new_copy(name)).map(|name| name.stem.as_str());
+        // One that has landed beside a manifest which had counted is the late write of a command that would take it back.
+        let published: BTreeSet<_> =
+            cx.ledger.workspaces.values().filter_map(|it| it.last_published).collect();
+        let is_late = |name: &ManifestName| {
+            by_stem[&name.stem].iter().any(|it| published.contains(&it.serial) && !self.marks.is_copy(it))
+        };
+        let copied = newest().filter(|name| self.marks.is_new_copy(name) && !is_late(name));
+        let copied = copied.map(|name| name.stem.as_str());
         if copies::make_way(cx, &copied.collect()) {
             return Stage::Done;
         }
@@ -319,9 +326,7 @@ fn take_in(
         return Ok(None);
     }
     // It came late, or an operator has copied it here by hand. Nothing is deleted, since only the operator knows which.
-    if !marks.is_copy(name)
-        && range_tombstone.as_ref().is_some_and(|it| it.drops(&metadata.folder, name.serial))
-    {
+    if range_tombstone.as_ref().is_some_and(|it| it.drops(&metadata.folder, name.serial)) {
         tracing::warn!(
             workspace = metadata.name,
             "the store has a manifest of a dropped workspace. If it is wanted, delete {MANIFESTS}{RANGE_TOMBSTONES} there and restart the leader"

@@ -1,0 +1,113 @@
+"""`stepwise store copy` beside a leader's writes, changes of leader, and later drops."""
+
+import itertools
+import os
+import shutil
+import signal
+import threading
+
+import pytest
+from scripted_bucket import ScriptedBucket
+from store_commands import only_value, outcome, save, save_alone, settled, start, stepwise
+from troubles import in_background
+from waiting import eventually
+
+import stepwise as sw
+from harness import folders
+
+
+def hold_first_manifest(bucket, client):
+    """Gives the events that say that this client's manifest of `w` is held, and that let it go."""
+    is_held, may_go = threading.Event(), threading.Event()
+
+    def script(request):
+        is_manifest = request.method == "PUT" and "manifests/w-" in request.key and request.body
+        if is_manifest and request.client == client:
+            is_held.set()
+            may_go.wait()
+        return bucket.perform(request)
+
+    bucket.script = script
+    return is_held, may_go
+
+
+def compact(cluster, has_ended):
+    """Drops workspaces until a range tombstone has done what is wanted."""
+    for number in itertools.takewhile(lambda _: not has_ended(), itertools.count()):
+        cluster.session(str(number)).drop_workspace()
+
+
+@pytest.mark.parametrize("source_starts", [1, 4])
+def test_a_copy_is_not_hidden_by_a_first_manifest_that_is_on_its_way(tmp_path, source_starts):
+    """Each start raises the source's serial number, until it is above the store's."""
+    for value in range(source_starts):
+        save_alone(tmp_path, "w", **{f"v{value}": 7})
+    with ScriptedBucket() as bucket, sw.local(1, 1, store=bucket.url("store", "node")) as cluster:
+        cluster.session("neighbour")
+        is_held, may_go = hold_first_manifest(bucket, "node")
+        opening = in_background(cluster.session, "w")
+        is_held.wait()
+        try:
+            stepwise("store", "copy", "w", "--from", tmp_path, "--store", bucket.url("store"))
+        finally:
+            may_go.set()
+        # On a busy machine it may have given up by now.
+        session = cluster.session("w") if opening.exception() else opening.result()
+        assert only_value(session.read("t")) == 7
+        save(session, 8)
+
+
+def test_a_copy_outlasts_a_range_tombstone_of_a_leader_that_began_while_it_was_written(tmp_path):
+    save_alone(tmp_path, "w", a=7)
+    with ScriptedBucket() as bucket:
+        save_alone(store := bucket.url("store"), "neighbour", a=1)
+        is_held, may_go = hold_first_manifest(bucket, "operator")
+        with start(
+            "store", "copy", "w", "--from", tmp_path, "--store", bucket.url("store", "operator")
+        ) as copy:
+            is_held.wait()
+            os.kill(copy.pid, signal.SIGSTOP)
+            try:
+                with sw.local(1, 1, store=store) as cluster:
+                    compact(cluster, lambda: bucket.under("store/manifests/tombstones/"))
+            finally:
+                may_go.set()
+                eventually(lambda: any(bucket.under("store/manifests/w-").values()))
+                os.kill(copy.pid, signal.SIGCONT)
+            assert outcome(copy)[0]
+        assert "Workspaces: 2" in stepwise("store", "check", store)
+        with sw.local(1, 1, store=store) as cluster, cluster.session("w") as session:
+            assert only_value(settled(session, lambda: session.read("t"))) == 7
+
+
+@pytest.mark.parametrize("is_put_back", [True, False])
+def test_a_mirror_that_saw_a_copy_unopened_does_not_undo_its_drop(tmp_path, is_put_back):
+    source, store, mirror, new = (tmp_path / name for name in ("source", "store", "mirror", "new"))
+    save_alone(source, "w", a=1)
+    save_alone(store, "neighbour", a=1)
+    stepwise("store", "copy", "w", "--from", source, "--store", store)
+    shutil.copytree(store, mirror)
+    with sw.local(1, 1, store=store) as cluster:
+        cluster.session("w").drop_workspace()
+        compact(cluster, lambda: not folders.files(store, "manifests/w-*/*"))
+    shutil.copytree(store, mirror, dirs_exist_ok=True)
+    if is_put_back:
+        stepwise("store", "put-back", mirror, "--store", new)
+    with sw.local(1, 1, store=new if is_put_back else mirror) as cluster:
+        assert not cluster.session("w").variables()
+
+
+def test_a_drop_that_met_a_lost_store_spares_a_later_copy(tmp_path):
+    source, store, data = (tmp_path / name for name in ("source", "store", "data"))
+    save_alone(source, "w", a=7)
+    save_alone(store, "neighbour", data, a=1)
+    backup = shutil.copytree(store, tmp_path / "backup")
+    with sw.local(1, 1, store=store, data=data) as cluster:
+        save(session := cluster.session("w"), 5)
+        store.rename(tmp_path / "lost")
+        with pytest.raises(sw.OutcomeUnknown):
+            session.drop_workspace()
+    stepwise("store", "put-back", backup, "--store", store)
+    stepwise("store", "copy", "w", "--from", source, "--store", store)
+    with sw.local(1, 1, store=store, data=data) as cluster, cluster.session("w") as session:
+        assert only_value(session.read("t")) == 7
