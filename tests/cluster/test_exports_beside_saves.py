@@ -4,7 +4,7 @@ import threading
 
 import pytest
 from scripted_bucket import ScriptedBucket
-from store_commands import only_value, save
+from store_commands import only_value, outcome, save, start
 from troubles import in_background
 from waiting import eventually
 
@@ -56,3 +56,32 @@ def test_checkpoints_are_listed_while_the_store_refuses_their_manifest(running):
     assert [list(it.names) for it in reader.checkpoints()] == [["tuesday"]]
     bucket.script = bucket.perform
     assert isinstance(saving.exception(), sw.SaveUnfinished | None)
+
+
+@pytest.mark.parametrize("destination", ["out/", "out.safetensors"])
+def test_a_checkpoint_that_is_released_during_its_export_is_not_called_damaged(
+    running, tmp_path, destination
+):
+    bucket, cluster = running
+    session, struck = cluster.session("w"), []
+    save(session, 1, "old")
+    for value in range(2, 8):
+        save(session, value)
+
+    def release_first(request):
+        if request.client == "exporter" and "/parts/" in request.key:
+            struck.append(request.key)
+            is_swept.wait()
+        return bucket.perform(request)
+
+    is_swept, bucket.script = threading.Event(), release_first
+    store = bucket.url("store", "exporter")
+    with start("export", "w", f"{tmp_path}/{destination}", "--checkpoint", "old", "--store", store) as export:
+        try:
+            eventually(lambda: struck)
+            session.release("old")
+            eventually(lambda: struck[0] not in bucket.objects)
+        finally:
+            is_swept.set()
+        has_succeeded, said = outcome(export)
+    assert not has_succeeded and "was retired or released" in said

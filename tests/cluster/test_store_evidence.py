@@ -223,3 +223,43 @@ def test_a_server_without_conditional_replacement_is_told_of_with_the_way_out():
             bucket.objects["store/identity"] = line.encode()
             eventually(lambda: not is_refused())
             assert len(cluster.session("night").history()) == 3
+
+
+@pytest.mark.parametrize("destination", ["out/", "out.safetensors"])
+def test_no_export_is_made_from_a_life_that_has_been_replaced(tmp_path, destination):
+    save_alone(store := tmp_path / "store", "w", a=1)
+    identity = (store / "identity").read_text()
+    stepwise("store", "put-back", store, "--store", store)
+    save_alone(store, "w", b=2)
+    (store / "identity").write_text(identity)
+    said = stepwise("export", "w", f"{tmp_path}/{destination}", "--store", store, succeeds=False)
+    assert "a life that has been replaced" in said
+
+
+def test_a_tombstone_that_is_alone_needs_nothing_but_its_name(tmp_path):
+    save_alone(tmp_path, "w", a=1)
+    with sw.local(1, 1, store=tmp_path) as cluster:
+        cluster.session("w").drop_workspace()
+        eventually(lambda: len(folders.files(tmp_path, "manifests/w-*/*")) == 1)
+    min(folders.files(tmp_path, "manifests/w-*/*")).write_bytes(b"step")
+    stepwise("store", "put-back", tmp_path, "--store", tmp_path)
+    assert "is whole" in stepwise("store", "check", tmp_path)
+    with sw.local(1, 1, store=tmp_path) as cluster:
+        assert not cluster.session("w").variables()
+
+
+def test_two_cleanings_at_once_both_succeed():
+    with ScriptedBucket() as bucket:
+        bucket.objects, store, once, other = old_objects(), bucket.url("store"), threading.Lock(), []
+        stepwise("store", "put-back", store, "--store", store)
+
+        def overwrite_first(request):
+            """As another cleaning does, before it deletes the file."""
+            if request.method == "DELETE" and request.key in old_objects() and once.acquire(False):
+                other.append(request.key)
+                bucket.objects[request.key] = b"another command's scrap"
+            return bucket.perform(request)
+
+        bucket.script = overwrite_first
+        stepwise("store", "clean", "--store", store)
+        assert other and other[0] not in bucket.objects

@@ -295,9 +295,16 @@ impl Bucket {
         }
     }
 
-    /// Fails if the object has another ETag.
-    pub(crate) async fn delete_if_same(&self, name: &Path, e_tag: Option<String>) -> io::Result<()> {
-        skew::IF_MATCH.scope(e_tag, self.delete(name)).await
+    /// False if the object has another ETag.
+    pub(crate) async fn delete_if_same(&self, name: &Path, e_tag: Option<String>) -> io::Result<bool> {
+        let deletion = self.ask(|| async {
+            match self.client()?.delete(name).await {
+                Err(Error::Precondition { .. }) => Ok(false),
+                Err(error) if !is_missing_object(&error) => Err(error.into()),
+                _ => Ok(true),
+            }
+        });
+        skew::IF_MATCH.scope(e_tag, deletion).await
     }
 
     pub(crate) async fn delete(&self, name: &Path) -> io::Result<()> {

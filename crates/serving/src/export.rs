@@ -16,7 +16,7 @@ use crate::index::{
 };
 use crate::rows::{Parts, Reader, Stack, Use};
 use crate::work::{Progress, runtime};
-use crate::{Error, Precision, Result};
+use crate::{Error, Precision, Result, retired};
 
 /// About the most that one file of an export takes, unless another size is asked for.
 pub const FILE_BYTES: usize = 64 << 20;
@@ -75,7 +75,7 @@ pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
     if !order.store.contains("://") && !Path::new(&order.store).is_dir() {
         return Err(Error::Refused(format!("there is no store at {}", order.store)));
     }
-    let store = runtime.block_on(store.as_shown())?;
+    let store = runtime.block_on(store.as_borne_out())?;
     let metadata = runtime.block_on(read_manifest(&store, &order.workspace))?;
     let new = Side::new(&metadata, order.checkpoint.as_deref(), order)?;
     order.selection.check(new.state)?;
@@ -95,6 +95,9 @@ pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
         Some(old) => writer.write_delta(old, &new).map(|delta| Index::of_delta(new.export.clone(), delta)),
         None => writer.write_whole(&new),
     };
+    let checkpoints = [new.state].into_iter().chain(old.as_ref().map(|old| old.state));
+    let index =
+        index.map_err(|error| retired::explain(error, (&store, &runtime), &order.workspace, checkpoints));
     Ok(destination.finish(index)?.summary())
 }
 

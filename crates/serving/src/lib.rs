@@ -13,6 +13,7 @@ mod index;
 mod lock;
 mod one_file;
 mod precision;
+mod retired;
 mod rows;
 mod shipment;
 mod work;

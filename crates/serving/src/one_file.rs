@@ -18,7 +18,7 @@ use stepwise_tensor::{DType, Tensor};
 use crate::file::{NOTES, header};
 use crate::rows::{Parts, Reader, Stack};
 use crate::work::{Progress, runtime};
-use crate::{DirectFile, Error, Precision, Result};
+use crate::{DirectFile, Error, Precision, Result, retired};
 
 /// An export to one file is made and written in stretches of this size.
 const STRETCH_BYTES: usize = 16 << 20;
@@ -39,7 +39,7 @@ pub fn export_file(
     progress: &Progress,
 ) -> Result<(Checkpoint, u64)> {
     let runtime = runtime()?;
-    let store = runtime.block_on(Store::open(store)?.as_shown())?;
+    let store = runtime.block_on(Store::open(store)?.as_borne_out())?;
     let metadata = runtime.block_on(read_manifest(&store, workspace))?;
     let refusal =
         |why| Error::Refused(format!("cannot export '{workspace}' from {}: it {why}", store.location()));
@@ -74,7 +74,9 @@ pub fn export_file(
         file.finish().map_err(failure)?;
         fs::rename(&draft, path).and_then(|()| sync_folder_of(path)).map_err(failure)
     };
-    write().inspect_err(|_| _ = fs::remove_file(&draft)).map(|()| (checkpoint, bytes))
+    let written = write().inspect_err(|_| _ = fs::remove_file(&draft));
+    written.map_err(|error| retired::explain(error, (&store, &runtime), workspace, [&**state]))?;
+    Ok((checkpoint, bytes))
 }
 
 fn begin(path: &Path, draft: &Path, header: &[u8], length: u64) -> io::Result<DirectFile> {

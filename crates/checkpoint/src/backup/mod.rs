@@ -34,7 +34,7 @@ pub struct Findings {
     pub flaws: Vec<String>,
     /// These concern only older checkpoints that the next few saves would retire.
     pub notes: Vec<String>,
-    /// These tell of files that are left out, and that no workspace of the store needs.
+    /// These tell of files that no workspace of the store needs.
     pub remarks: Vec<String>,
 }
 
@@ -69,6 +69,26 @@ struct Need {
     part: Option<Part>,
     /// Whether the last save, a named one or the end of a loop needs it.
     is_vital: bool,
+}
+
+impl Store {
+    /// Like [`Self::as_shown`], for a store that may be a backup. It is refused if a later life has replaced the one that it shows.
+    pub async fn as_borne_out(&self) -> Result<Self> {
+        let store = self.as_shown().await?;
+        let Some(identity) = store.identity() else { return Ok(store) };
+        store.why_outdated(identity).await?.map_or(Ok(store), |why| Err(StoreError::Invalid(why)))
+    }
+
+    async fn why_outdated(&self, shown: StoreIdentity) -> Result<Option<String>> {
+        let (store, place) = (self.in_life(None), self.place(identity::NAME));
+        let later = Successors::find(&IdentityFile::read(&store).await?, shown.store).await?.used;
+        Ok(later.map(|later| {
+            format!(
+                "{place} names a life that has been replaced, and a cluster has written in the later one. If that file was not \
+                 copied afresh, write '{later}' there"
+            )
+        }))
+    }
 }
 
 impl Backup {
@@ -156,6 +176,11 @@ impl Backup {
                 self.findings.remarks.push(format!(
                     "'{data}' is of a copy that has not ended, and is left out. Run `stepwise store copy` again to have it"
                 ));
+            } else if self.fences.is_empty() && by_stem.is_empty() {
+                // An empty store has been given the identity of one that was lost, and saves that were waiting have written to it.
+                self.findings
+                    .remarks
+                    .push(format!("'{data}' has no manifest, in a store that has no records"));
             } else {
                 self.findings.flaws.push(format!("'{data}' has no manifest"));
             }
@@ -197,7 +222,8 @@ impl Backup {
                 {
                     self.manifests.push((older.clone(), bytes));
                 }
-                format::decode_tombstone(&bytes).err()
+                // One that is alone works by its name, and no leader needs what it holds.
+                format::decode_tombstone(&bytes).err().filter(|_| names.len() > 1)
             }
             _ => return self.choose_for_workspace(names, bytes, range_tombstone).await,
         };
@@ -219,9 +245,8 @@ impl Backup {
             let Some(bytes) = bytes else { return Ok(()) };
             let (Decoded { metadata, lack }, indexes) = match manifests::decode(&self.source, &bytes).await? {
                 Ok((it, _))
-                    if !self.marks.is_copy(newest)
-                        && range_tombstone
-                            .is_some_and(|range| range.drops(&it.metadata.folder, newest.serial)) =>
+                    if range_tombstone
+                        .is_some_and(|range| range.drops(&it.metadata.folder, newest.serial)) =>
                 {
                     self.leave_out_files_of(newest);
                     return Ok(());
@@ -338,18 +363,9 @@ impl Backup {
     /// Rule: a backup's `identity` is believed only if its other files bear that out. It is the one file that changes, so a mirror may
     /// keep an old one.
     async fn flaw_of_identity(&self) -> Result<Option<String>> {
-        let (store, place) = (self.source.in_life(None), self.source.place(identity::NAME));
-        let later = Successors::find(&IdentityFile::read(&store).await?, self.identity.store).await?.used;
-        Ok(match later {
-            Some(later) => Some(format!(
-                "{place} names a life that has been replaced, and a cluster has written in the later one. If that file was not \
-                 copied afresh, write '{later}' there"
-            )),
-            None => self
-                .fences
-                .is_empty()
-                .then(|| format!("{place} names a life that has no fence, so its files are missing")),
-        })
+        let place = self.source.place(identity::NAME);
+        let no_fence = || format!("{place} names a life that has no fence, so its files are missing");
+        Ok(self.source.why_outdated(self.identity).await?.or(self.fences.is_empty().then(no_fence)))
     }
 
     fn require(&self, findings: &Findings, must_be_whole: bool) -> Result<()> {

@@ -4,6 +4,8 @@
 //! one that only this store has, and is then deleted only if it still has those bytes. A server that has no such deletion keeps it, empty and
 //! under a whiteout.
 
+use std::io;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stepwise_protocol::store_identity::path_of;
 
@@ -13,6 +15,9 @@ use super::{Backend, Store};
 use crate::Result;
 use crate::bucket::Bucket;
 use crate::identity::{REPLACED, new_life};
+
+/// How often a file is overwritten, while other commands do so too before it can be deleted.
+const MOST_TRIES: usize = 5;
 
 /// What became of the files.
 pub(crate) struct Freed {
@@ -54,13 +59,17 @@ impl Store {
                 return Ok(false);
             }
         }
-        bucket.copy(&self.file(stub)?, &path).await.map_err(failure)?;
-        // A copy need not have its source's ETag.
-        if can_delete && let Some(copy) = bucket.describe(&path).await.map_err(failure)? {
+        for _ in 0..MOST_TRIES {
+            bucket.copy(&self.file(stub)?, &path).await.map_err(failure)?;
+            // A copy need not have its source's ETag.
+            let copy = if can_delete { bucket.describe(&path).await.map_err(failure)? } else { None };
+            let Some(copy) = copy else { return Ok(true) };
             self.prove_identity().await?;
-            bucket.delete_if_same(&path, copy.e_tag).await.map_err(failure)?;
+            if bucket.delete_if_same(&path, copy.e_tag).await.map_err(failure)? {
+                return Ok(true);
+            }
         }
-        Ok(true)
+        Err(failure(io::Error::other("it keeps changing, as when other commands are cleaning the store")))
     }
 
     /// Whether the server refuses a deletion that names another ETag, and makes one that names the right one.
@@ -69,7 +78,7 @@ impl Store {
         let (path, failure) = (self.file(&name)?, |error| self.unavailable(&name, error));
         let _ = bucket.delete_if_same(&path, Some(format!("\"{:032}\"", 0))).await;
         let e_tag = bucket.describe(&path).await.map_err(failure)?.and_then(|found| found.e_tag);
-        let honours = e_tag.is_some() && bucket.delete_if_same(&path, e_tag).await.is_ok();
+        let honours = e_tag.is_some() && bucket.delete_if_same(&path, e_tag).await.unwrap_or(false);
         self.delete(vec![name]).await.map(|()| honours)
     }
 

@@ -64,7 +64,7 @@ impl ClusterDurability {
         }
         self.recovery.advance(cx, &self.memos);
         self.follow_recovery(cx);
-        self.tombstones.advance(cx);
+        self.tombstones.advance(cx, self.strays.has_surveyed());
         self.allowances.advance(cx);
         self.strays.forget_stale(cx.now);
         self.strays.advance(cx);
@@ -204,7 +204,7 @@ impl ClusterDurability {
         for &machine in cx.members.by_connection.values() {
             self.tombstones.release_witness(machine, id);
         }
-        self.tombstones.advance(cx);
+        self.tombstones.advance(cx, self.strays.has_surveyed());
     }
 
     /// Whether a drop or an allowance that was asked for on this connection waits for the store.

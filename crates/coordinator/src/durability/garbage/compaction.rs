@@ -54,8 +54,14 @@ impl Compaction {
         self.tombstones += 1;
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
-        let is_due = self.tombstones > cx.settings.most_tombstones && cx.now >= self.due_at;
+    /// A range tombstone that is damaged is replaced too, once the leader `knows_orphans`, which the new one must spare.
+    pub fn advance(&mut self, cx: &mut Context, knows_orphans: bool) {
+        let Ledger { damaged, public_damage, .. } = &cx.ledger;
+        let is_damaged =
+            damaged.contains_key(RANGE_TOMBSTONES) && !public_damage.contains_key(RANGE_TOMBSTONES);
+        let is_wanted = self.tombstones > cx.settings.most_tombstones
+            || is_damaged && knows_orphans && self.counted.is_none();
+        let is_due = is_wanted && cx.now >= self.due_at;
         if !is_due || self.stage.is_some() || cx.fence.token().is_none() {
             return;
         }

@@ -58,8 +58,8 @@ impl Tombstones {
         self.compaction.counted.as_ref()
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
-        self.compaction.advance(cx);
+    pub fn advance(&mut self, cx: &mut Context, knows_orphans: bool) {
+        self.compaction.advance(cx, knows_orphans);
         if cx.ledger.dropped.values().all(Option::is_some) {
             for (machine, workspace) in std::mem::take(&mut self.witnessed) {
                 cx.command(machine, Command::ForgetWorkspace(workspace));

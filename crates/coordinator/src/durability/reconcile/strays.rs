@@ -112,6 +112,11 @@ impl Strays {
         !cx.ledger.past_drops.is_empty() && cx.now - last >= pause
     }
 
+    /// Whether every folder that lacks its manifest has been found.
+    pub fn has_surveyed(&self) -> bool {
+        self.has_all_stems && self.unknown_stems.is_empty()
+    }
+
     /// Whether this call is one of the survey's listings.
     pub fn is_surveying(&self, call: StoreCallId) -> bool {
         self.listing.as_ref().is_some_and(|(awaited, _)| *awaited == call)

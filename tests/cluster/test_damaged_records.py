@@ -1,0 +1,51 @@
+"""A store's files of history and its tombstones decay, or all its records are lost."""
+
+import itertools
+
+from store_commands import only_value, outcome, save, save_alone, settled, start, stepwise
+from waiting import eventually
+
+import stepwise as sw
+from harness import folders
+
+
+def test_a_full_save_needs_no_older_file_of_history(tmp_path):
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("w") as session:
+        save(session, 1)
+        min(folders.files(tmp_path, "workspaces/*/history/*")).write_bytes(b"decayed")
+        session.write("t", 2)
+        session.save(full=True)
+        history = session.history()
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("w") as session:
+        assert only_value(session.read("t")) == 2 and session.history() == history
+
+
+def test_a_damaged_range_tombstone_is_replaced(tmp_path):
+    save_alone(tmp_path, "w", a=1)
+    with sw.local(1, 1, store=tmp_path) as cluster:
+        numbers = itertools.count()
+        while not (found := folders.files(tmp_path, "manifests/tombstones/*[0-9a-f]")):
+            cluster.session(str(next(numbers))).drop_workspace()
+        eventually(lambda: len(folders.files(tmp_path, "manifests/*/*.dropped")) < 100)
+    max(found).write_bytes(b"decayed")
+    assert "is damaged" in stepwise("store", "check", tmp_path, succeeds=False)
+    with sw.local(1, 1, store=tmp_path):
+        eventually(lambda: outcome(start("store", "check", tmp_path))[0])
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("w") as session:
+        assert only_value(session.read("t")) == 1
+
+
+def test_a_lost_store_is_filled_again_though_a_waiting_save_has_written_to_it(tmp_path):
+    store, new = tmp_path / "store", tmp_path / "new"
+    with sw.local(1, 1, store=store) as cluster, cluster.session("w") as session:
+        save(session, 1)
+        part = min(folders.parts(store))
+        (late := new / part.relative_to(store)).parent.mkdir(parents=True)
+        late.write_bytes(part.read_bytes())
+        (new / "identity").write_bytes((store / "identity").read_bytes())
+        store.rename(tmp_path / "lost")
+        new.rename(store)
+        stepwise("store", "put-back", store, "--store", store)
+        settled(session, lambda: save(session, 2))
+    with sw.local(1, 1, store=store) as cluster, cluster.session("w") as session:
+        assert only_value(session.read("t")) == 2
