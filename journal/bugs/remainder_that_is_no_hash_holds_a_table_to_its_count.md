@@ -6,7 +6,7 @@
 
 **Cause.** Any remainder that depended on an input was taken for the table's hash.
 
-**Fix.** It must depend on an input's values, and not only on its length. It does not count beside a lookup of the same rows by that input's plain ids. On fed ids, it agrees with a recorded column of the same count.
+**Fix.** It must depend on an input's values, and not only on its length. The remainder of a sum does not count beside a lookup of the same rows by that input's plain ids. On fed ids, it agrees with a recorded column of the same count.
 
 A table whose only lookup has a guard still looks hashed, and so does one whose first step is the guarded one. Nothing tells those from a hash.
 

@@ -10,6 +10,6 @@
 
 Our first fix refused only a later use of the earlier module, to spare a notebook's cell that is run again. Two modules that were each loaded and called in turn look just like that cell, and still shared. The cell was no better off: its new module got the old one's weights. So it is refused too, and told to make a new graph. That removed the tracking of calls.
 
-**Cost.** That cell needs `g = sw.Graph()` in it. The same module may still be loaded again.
+**Cost.** That cell needs `g = sw.Graph()` in it. The same module may still be loaded again, if it has the same tensors.
 
 **Test.** `tests/with_torch/test_later_calls.py`, `tests/torch_programs/test_namesakes.py` without PyTorch, and `tests/onnx_models/test_onnx_corners.py`.

@@ -59,7 +59,11 @@ class Graph:
         through_hashes: bool = False,
         indirectly: bool = True,
     ) -> tuple[
-        bool, set[tuple[int, str, bool, int]], set[tuple[tuple[int, int], int]], set[tuple[int, int]]
+        bool,
+        set[tuple[int, str, bool, int]],
+        set[tuple[str, int, int]],
+        set[tuple[tuple[int, int], int]],
+        set[tuple[int, int]],
     ]: ...
     def raise_copies(self, variable: int, copies: int) -> None: ...
     def set_role(self, variable: int, role: str, origin: str) -> None: ...

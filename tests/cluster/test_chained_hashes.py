@@ -49,6 +49,17 @@ CHANGES = {
     "a vector of offsets": [
         (100, lambda a, b, n=n: sw.stack([a, b], 1) + np.array(n)) for n in ([0, 100], [100, 0])
     ],
+    "a stack is hashed": [
+        (9, lambda a, b, n=n: sw.hash(sw.stack([a, b][::n], 1)) % 100 + np.array([0, 100])) for n in (1, -1)
+    ],
+    "a stack has several counts": [
+        (9, lambda a, b, n=n: sw.hash(sw.stack([a, b], 1)) % np.array([50, 70]) + np.array([0, n]))
+        for n in (50, 60)
+    ],
+    "computed offsets": [
+        (100, lambda a, b, n=n: sw.stack([a, b][::n], 1) + sw.arange(2) * 100) for n in (1, -1)
+    ],
+    "padding is kept": [(2**20, lambda a, _, n=n: sw.where(a > 0, a % n, a)) for n in (1000, 999)],
     "flattened floats": [(n, lambda a, b: floats(a, b).ravel()[::2].astype("int64")) for n in (1000, 999)],
     "whole floats": [(n, lambda a, b: floats(a, b).astype("int64")) for n in (1000, 999)],
     "remainder of floats": [
@@ -221,3 +232,34 @@ def test_a_mask_beside_a_column_grows_with_it_and_is_held_to_its_count(path):
         assert look_up(session, path, "two", 512, 512, ids(512)) == before
         with pytest.raises(sw.GraphError, match="its rows are for"):
             look_up(session, path, "three", 512, 512, ids(128))
+
+
+@pytest.mark.parametrize(
+    "programs",
+    [
+        [{"ids": range(26)}, {"ids": [0, 1, *range(3, 26)]}, {"ids": range(27)}],
+        [{"user": [0], "item": [1]}, {"ids": [0]}, {"ids": [1]}],
+    ],
+    ids=["fields come and go", "scorers name their inputs alike"],
+)
+def test_a_name_that_tells_no_feature_is_held_to_no_offset(programs):
+    with sw.serial() as session:
+        for inputs in programs:
+            table = (g := sw.Graph()).variable("table", 270)
+            ids = [
+                sw.hash(g.input(name, len(it), "int64")) % 10 + 10 * np.array(it)
+                for name, it in inputs.items()
+            ]
+            assert session.compile([table[it] for it in ids]).run(
+                {name: list(it) for name, it in inputs.items()}
+            )
+
+
+def test_a_remainder_of_one_column_is_a_hash_beside_another_columns_plain_ids():
+    def ids(count):
+        return lambda it: sw.stack([it[0], it[1] % count])
+
+    with sw.serial() as session:
+        feed(session, 50, ids(50))
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            feed(session, 50, ids(49))

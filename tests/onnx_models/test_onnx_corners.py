@@ -203,3 +203,19 @@ def test_two_models_do_not_share_weights_by_their_names(session):
     with pytest.raises(sw.GraphError, match="different prefixes"):
         sw.onnx.load(two, g)
     assert session.compile(sw.onnx.load(two, g, prefix="two.")(x)).run().value == [2]
+
+
+@pytest.mark.parametrize("shared", ["0, 0", "3, 4"])
+def test_a_namesake_that_starts_alike_is_shared_unless_that_may_be_by_chance(shared):
+    def load(own):
+        weights = f"<float[2] {own} = {{1, 2}}, float[2] both = {{{shared}}}>"
+        text = f"g (float[2] x) => (float[2] y) {weights} {{ y = Sum(x, {own}, both) }}"
+        return sw.onnx.load(model_of(text), g, trainable=True).variables["both"]
+
+    g = sw.Graph()
+    first = load("user")
+    if shared == "3, 4":
+        assert load("item") is first
+    else:
+        with pytest.raises(sw.GraphError, match="different prefixes"):
+            load("item")

@@ -8,18 +8,18 @@ import stepwise as sw
 from stepwise.torch._namesakes import claim, refuse_taken
 
 
-def load(g, tensor, name="w", module=None):
+def load(g, tensor, name="w"):
     """The variable, and the result of one call."""
-    refuse_taken(g, module := module or object(), {name: tensor})
+    refuse_taken(g, {name: tensor})
     variable = g.variable(name, ())
     variable._original = tensor
-    claim(g, module, {variable: tensor})
+    claim(g, {variable: tensor})
     return variable, variable + 1
 
 
 def test_two_modules_do_not_share_a_variable_by_its_name():
-    g, tensor, module = sw.Graph(), SimpleNamespace(requires_grad=True), object()
-    load(g, tensor, module=module), load(g, tensor)
+    g, tensor = sw.Graph(), SimpleNamespace(requires_grad=True)
+    load(g, tensor), load(g, tensor)
     with pytest.raises(sw.GraphError, match="different prefixes"):
         load(g, SimpleNamespace(requires_grad=True))
 
@@ -46,7 +46,7 @@ def test_a_parameter_that_two_modules_share_is_not_trained_apart():
     g, shared = sw.Graph(), SimpleNamespace(requires_grad=True)
     one, two, other = (g.variable(name, ()) for name in ("one", "two", "other"))
     for tensors in {one: shared}, {two: shared, other: object()}:
-        claim(g, object(), tensors)
+        claim(g, tensors)
     sw.optim.SGD(1).minimize(one + other)
     with pytest.raises(sw.GraphError, match="trained apart"):
         sw.optim.SGD(1).minimize(two + other)

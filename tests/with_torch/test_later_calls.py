@@ -95,9 +95,13 @@ def test_two_modules_do_not_share_weights_by_their_names(device):
     run(first(IDS) + sw.torch.load(items, IDS, g, prefix="items.")(IDS))
 
 
-def test_a_module_may_be_loaded_again():
-    module, g = Ranker(), sw.Graph()
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_module_may_be_loaded_again_unless_it_has_a_new_layer(dtype):
+    module, g = nn.Sequential(nn.Embedding(8, 2, dtype=dtype)), sw.Graph()
     assert not run(sw.torch.load(module, IDS, g)(IDS) - sw.torch.load(module, IDS, g)(IDS)).any()
+    module[0] = nn.Embedding(8, 2, dtype=dtype)
+    with pytest.raises(sw.GraphError, match="different prefixes"):
+        sw.torch.load(module, IDS, g)
 
 
 def test_a_layer_that_its_state_dict_renames_is_served():

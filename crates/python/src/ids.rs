@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::{Graph, NodeId, Op, Pure, Value, VariableRef};
-use stepwise_tensor::{DType, kernels};
+use stepwise_tensor::{DType, Tensor, kernels};
 
 use crate::columns::{self, Columns};
 
@@ -11,6 +11,8 @@ use crate::columns::{self, Columns};
 type Key = (u32, u16);
 /// Sums of constants may be exponentially many, so after this many visits none is followed.
 const MOST_VISITS_WITH_OFFSETS: usize = 1 << 18;
+/// How many operations in a row may make a constant.
+const MOST_FOLDED_DEPTH: usize = 6;
 
 /// How far to look.
 #[derive(Clone, Copy)]
@@ -28,6 +30,8 @@ pub struct Sources(
     bool,
     /// For each `hash(x) % n`, and each bare `x % n` of named values: `n`, the [`recipe`] of `x`, whether it is bare, and the offset.
     BTreeSet<(i64, String, bool, i64)>,
+    /// For each of those remainders, column by column: its [`feature`], `n` and the offset.
+    BTreeSet<(String, i64, i64)>,
     /// The named values, with their offsets.
     BTreeSet<(Key, i64)>,
     /// All the integers.
@@ -36,7 +40,7 @@ pub struct Sources(
 
 /// Those of one table.
 pub fn sources(graph: &Graph, table: VariableRef, names: &BTreeMap<Key, String>, reach: Reach) -> Sources {
-    let Sources(mut has_hash, mut moduli, mut named, mut integers) = Sources::default();
+    let Sources(mut has_hash, mut moduli, mut ranges, mut named, mut integers) = Sources::default();
     let mut pending =
         Vec::from_iter(row_ids(graph, table, reach).into_iter().map(|it| (it, Columns::new(), 0, true)));
     let (mut seen, mut plain, mut remainders) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
@@ -51,7 +55,8 @@ pub fn sources(graph: &Graph, table: VariableRef, names: &BTreeMap<Key, String>,
         named.extend(names.contains_key(&key).then_some((key, offset)));
         plain.extend(is_plain.then_some((key, offset)));
         let counts = counts(graph, value, reach);
-        remainders.extend(counts.clone().map(|(x, counts)| (x.node.0, x.output, counts, offset)));
+        remainders
+            .extend(counts.clone().map(|(x, counts)| (x.node.0, x.output, columns.clone(), counts, offset)));
         let is_hash = name(graph, value) == "hash";
         has_hash |= is_hash;
         let is_opaque = matches!(
@@ -70,40 +75,59 @@ pub fn sources(graph: &Graph, table: VariableRef, names: &BTreeMap<Key, String>,
         };
         let is_shift = matches!(name(graph, value), "add" | "sub")
             && node.inputs.iter().any(|&it| numbers(graph, it).is_some());
-        let is_plain =
-            is_plain && (is_shift || !matches!(node.op, Op::Pure(Pure::Unary(_) | Pure::Binary(_))));
+        let is_plain = is_plain
+            && (is_shift || !matches!(node.op, Op::Pure(Pure::Unary(_) | Pure::Binary(_) | Pure::Select(_))));
         for (columns, offset) in shifts {
             let sources = columns::sources(graph, value, &columns);
             pending.extend(sources.into_iter().map(|(it, own)| (it, own, offset, is_plain)));
         }
     }
-    for (node, output, counts, offset) in remainders {
+    for (node, output, columns, counts, offset) in remainders {
         let x = Value { node: NodeId(node), output };
         let is_bare = name(graph, x) != "hash";
-        // Of several sizes, most are other tables'. Beside a lookup by the plain ids, a remainder only picks among them.
+        // Of several sizes, most are other tables'. Beside a lookup by the plain ids, a step away from those only picks among them.
         let is_own = |roots: Vec<Key>| {
-            counts.len() == 1 && !roots.is_empty() && !roots.iter().any(|&it| plain.contains(&(it, offset)))
+            let is_step = matches!(name(graph, x), "add" | "sub")
+                && roots.iter().any(|&it| plain.contains(&(it, offset)));
+            counts.len() == 1 && !roots.is_empty() && !is_step
         };
         if !is_bare || is_own(named_roots(graph, x, names)) {
             let of = recipe(graph, x, names);
             moduli.extend(counts.iter().map(|&it| (it, of.clone(), is_bare, offset)));
+            let last = graph.type_of(x).dims.len().checked_sub(1).and_then(|it| columns.get(&it));
+            let own =
+                (0..counts.len()).filter(|at| counts.len() == 1 || last.is_none_or(|it| it.contains(at)));
+            let of = feature(graph, x, &columns, names);
+            ranges.extend(own.map(|at| (of.clone(), counts[at], offset)));
         }
     }
-    Sources(has_hash, moduli, named, integers)
+    Sources(has_hash, moduli, ranges, named, integers)
 }
 
 fn name(graph: &Graph, value: Value) -> &str {
     if let Op::Pure(pure) = &graph.node(value.node).op { pure.name() } else { "" }
 }
 
-/// The numbers of a constant, which may have been given another type or more axes.
+/// The numbers of a constant, or of a short vector that a few operations make from constants.
 fn numbers(graph: &Graph, value: Value) -> Option<Vec<i64>> {
-    let node = graph.node(value.node);
-    match &node.op {
-        Op::Pure(Pure::Constant(it)) => Some(kernels::cast(it, DType::I64).ok()?.values::<i64>().to_vec()),
-        Op::Pure(Pure::Cast(_) | Pure::ExpandDims(_)) => numbers(graph, node.inputs[0]),
-        _ => None,
+    fn fold(graph: &Graph, value: Value, depth: usize) -> Option<Tensor> {
+        use Pure::*;
+        let node = graph.node(value.node);
+        let size =
+            graph.type_of(value).dims.iter().try_fold(1usize, |size, it| size.checked_mul(it.known()?))?;
+        match &node.op {
+            Op::Pure(Constant(it)) => Some(it.clone()),
+            Op::Pure(
+                op @ (Arange(_) | Binary(_) | Cast(_) | Concat(_) | Cumsum(_) | ExpandDims(_) | Pad(_)
+                | Reshape(_) | Slice(_)),
+            ) if size <= columns::MOST_COLUMNS => {
+                let inputs = node.inputs.iter().map(|&it| fold(graph, it, depth.checked_sub(1)?));
+                op.eval(&mut inputs.collect::<Option<Vec<_>>>()?).ok()?.into_iter().next()
+            }
+            _ => None,
+        }
     }
+    Some(kernels::cast(&fold(graph, value, MOST_FOLDED_DEPTH)?, DType::I64).ok()?.values::<i64>().to_vec())
 }
 
 /// For `x % n`, or `x & (n - 1)`, with a fixed `n`: `x`, and each `n`.
@@ -204,6 +228,28 @@ fn recipe(graph: &Graph, value: Value, names: &BTreeMap<Key, String>) -> String 
                 _ => {}
             }
             pending.extend(&node.inputs);
+        }
+    }
+    words.join(" ")
+}
+
+/// As [`recipe`], for only some columns, and the same wherever in a matrix they are.
+fn feature(graph: &Graph, value: Value, columns: &Columns, names: &BTreeMap<Key, String>) -> String {
+    let (mut pending, mut seen, mut words) = (vec![(value, columns.clone())], BTreeSet::new(), Vec::new());
+    while let Some((value, columns)) = pending.pop() {
+        if let Some(name) = names.get(&(value.node.0, value.output)) {
+            words.push(name.clone());
+        } else if seen.insert((value.node.0, value.output, columns.clone())) {
+            match &graph.node(value.node).op {
+                Op::Pure(Pure::Dim { .. } | Pure::ReadBatch(_)) => continue,
+                Op::Pure(op @ (Pure::Unary(_) | Pure::Binary(_))) => {
+                    let terms = graph.node(value.node).inputs.iter().filter_map(|&it| numbers(graph, it));
+                    words.extend(terms.filter(|it| it.len() == 1).map(|it| it[0].to_string()));
+                    words.push(op.name().into());
+                }
+                _ => {}
+            }
+            pending.extend(columns::sources(graph, value, &columns));
         }
     }
     words.join(" ")

@@ -98,8 +98,8 @@ class Graph:
         self._state_writers = StateWriters(self._nodes)
         self._onnx_calls = itertools.count()
         """Numbers the calls of ONNX models that may drop elements."""
-        self._torch_claims: list[tuple[object, Mapping[Variable, Any]]] = []
-        """Each PyTorch module that has been loaded, with the tensor of each of its variables."""
+        self._torch_claims: list[Mapping[Variable, Any]] = []
+        """For each PyTorch module that has been loaded, the tensor of each of its variables."""
         self._onnx_claims: dict[str, int] = {}
         """A checksum of the first value of each variable that an ONNX model has declared."""
         self._trainings: list[Training] = []

@@ -82,11 +82,17 @@ def hashes_of(table: Variable) -> tuple[bool, set[Hash]]:
     return is_hashed, {it for _, it in features}
 
 
+class _Sources(NamedTuple):
+    has_hash: bool
+    """Whether there is a `sw.hash`."""
+    hashes: set[tuple[str, Hash, int]]
+    """Each on the way to the table, with what it is of and its offset."""
+    ranges: set[tuple[str, int, int]]
+    """The same, for each column of a matrix by itself: what it is of, its count and its offset."""
+
+
 @exclusive
-def _sources(
-    table: Variable, by_source: bool, through_hashes: bool, indirectly: bool = False
-) -> tuple[bool, set[tuple[str, Hash, int]]]:
-    """Whether there is a `sw.hash`, and each hash on the way to a table, with its feature and its offset."""
+def _sources(table: Variable, by_source: bool, through_hashes: bool, indirectly: bool = False) -> _Sources:
     graph, nodes = table.graph, table.graph._nodes
     names, columns = {nodes.value(it): name for name, it in graph.inputs.items()}, {}
     for data in graph._datasets:
@@ -96,21 +102,24 @@ def _sources(
             if column.buckets is not None:
                 columns[value] = Hash(column.buckets, column.reserve, True)
 
-    def follow(indirectly: bool) -> tuple[bool, set[tuple[str, Hash, int]]]:
-        has_hash, moduli, named, _ = nodes.native.id_sources(table._index, names, through_hashes, indirectly)
-        found = {(names[value], columns[value], offset) for value, offset in named if value in columns}
-        found |= {(of, Hash(n, 0, False, is_bare), offset) for n, of, is_bare, offset in moduli if n > 0}
-        return has_hash, set() if is_by_key(table.name, graph.variables) else found
+    def follow(indirectly: bool) -> _Sources:
+        found = nodes.native.id_sources(table._index, names, through_hashes, indirectly)
+        has_hash, moduli, ranges, named, _ = found
+        if is_by_key(table.name, graph.variables):
+            return _Sources(has_hash, set(), set())
+        own = {(names[value], columns[value], offset) for value, offset in named if value in columns}
+        others = {(of, Hash(n, 0, False, is_bare), offset) for n, of, is_bare, offset in moduli if n > 0}
+        return _Sources(has_hash, own | others, ranges | {(of, it.buckets, offset) for of, it, offset in own})
 
     # What comes indirectly is an earlier hash beside any that gives rows: older records have only those.
-    has_hash, found = follow(indirectly)
-    is_whole = indirectly or any(not it.is_bare and it.buckets <= len(table) for _, it, _ in found)
-    return (has_hash, found) if is_whole else follow(True)
+    found = follow(indirectly)
+    is_whole = indirectly or any(not it.is_bare and it.buckets <= len(table) for _, it, _ in found.hashes)
+    return found if is_whole else follow(True)
 
 
 def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Hash]]]:
     """As `hashes_of`, with what each hash is of. A column goes by its name in the files, or in the batch."""
-    (has_hash, sources), rows = _sources(table, by_source, through_hashes=False), len(table)
+    (has_hash, sources, _), rows = _sources(table, by_source, through_hashes=False), len(table)
     found = {(of, it) for of, it, _ in sources if not it.is_bare}
     is_hashed = has_hash or bool(found)
     remainders = [(of, it.buckets, offset) for of, it, offset in sources if it.is_bare and it.buckets <= rows]
@@ -128,7 +137,7 @@ def _earlier_hashes(table: Variable) -> list[Hash]:
     """Those that the table's own record lacks. One that fills the table grows with it, and has no count."""
 
     def found(through_hashes: bool, indirectly: bool) -> set[Hash]:
-        return {it for _, it, _ in _sources(table, False, through_hashes, indirectly)[1]}
+        return {it for _, it, _ in _sources(table, False, through_hashes, indirectly).hashes}
 
     if not (every := found(True, True)):
         return []
@@ -161,18 +170,17 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     if graph is None or not (may_mask or operations & {"read_batch", "mod"}):
         return
     tables, earlier = {}, {}
+    is_fed, updated = "read_batch" not in operations, set(step.native.updated_variables())
     for table in (graph.variables[name] for name in sorted(set(step.native.read_variables()))):
         is_of_model = table._role in (None, "Weight") and table.name not in graph._tallies
         if not table.ndim or not is_of_model:
             continue
         hashes, before = _fitting(table, hashes_of(table)[1]), _earlier_hashes(table)
         if hashes or before:
-            tables[table.name + RECORD] = _Record(
-                table, hashes, is_fed=not before and "read_batch" not in operations
-            )
+            tables[table.name + RECORD] = _Record(table, hashes, is_fed=is_fed and not before)
         if before:
             earlier[table.name + _EARLIER] = _Record(table, before, is_absolute=True)
-        earlier |= _offset_records(table) if hashes else {}
+        earlier |= _offset_records(table, is_fed and table.name not in updated) if hashes else {}
     if not tables:
         return
     held = {info.name for info in session.variables()}
@@ -236,18 +244,22 @@ def _feature_records(table: Variable) -> dict[str, _Record]:
     return _by_feature(table, _features(table, False)[1] | _features(table, True)[1], is_absolute=False)
 
 
-def _offset_records(table: Variable) -> dict[str, _Record]:
-    """The rows of each hash that gives only some. The table's record has those that are reserved."""
-    sources = _sources(table, False, False)[1] | _sources(table, True, False)[1]
+def _offset_records(table: Variable, is_scored: bool) -> dict[str, _Record]:
+    """The rows of each feature that has only some. The table's record has those that are reserved.
+
+    A name that has several offsets, as a fed matrix does, tells no feature from another. Nor does that of the
+    one input of a step that only scores.
+    """
+    sources = _sources(table, False, False).ranges | _sources(table, True, False).ranges
     reserved = {
         (it.buckets - it.reserve, it.reserve) for it in hashes_of(table)[1] if it.is_bare and it.reserve
     }
-    ranges = {
-        (of, Hash(offset + it.buckets, offset, False))
-        for of, it, offset in sources
-        if it.buckets < len(table) and (it.buckets, offset) not in reserved and abs(offset) < len(table)
-    }
-    return _by_feature(table, ranges, is_absolute=True)
+    offsets = defaultdict(set)
+    for of, count, offset in sources:
+        if 0 < count < len(table) and (count, offset) not in reserved and abs(offset) < len(table):
+            offsets[of].add(Hash(offset + count, offset, False))
+    ranges = {(of, it) for of, own in offsets.items() for it in own if len({it.reserve for it in own}) == 1}
+    return {} if is_scored and len(offsets) == 1 else _by_feature(table, ranges, is_absolute=True)
 
 
 def _by_feature(table: Variable, found: set[tuple[str, Hash]], is_absolute: bool) -> dict[str, _Record]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+import re
 import secrets
 from typing import NamedTuple
 
@@ -19,8 +20,8 @@ from stepwise._session.records import VariableInfo
 from stepwise.init import REPEAT, from_checkpoint
 
 _MOST_FACTOR = 4096
-_OLD_STATE = ("/momentum", "/adagrad", "/row_adagrad", "/adam_m", "/adam_v", "/used")
-"""What the package kept for each row before variables had roles."""
+_OLD_STATE = re.compile(r"/(momentum|(row_)?adagrad|adam_[mv]|used|pending(_rows)?_\d+)")
+"""What the package kept for each row before variables had roles, or leaders told them."""
 _STAND_IN = "~growing-"
 """How the name of a stand-in begins. Exports leave such variables out."""
 
@@ -125,7 +126,7 @@ def refuse_doubtful(growth: Growth, table: Variable | str) -> None:
     info, *others = growth.variables
     for it in others:
         part = it.name.removeprefix(info.name)
-        is_state = it._role in ("State", "Sparse") or (it._role == "Unknown" and part in _OLD_STATE)
+        is_state = it._role in ("State", "Sparse") or (it._role == "Unknown" and _OLD_STATE.fullmatch(part))
         is_declared = isinstance(table, Variable) and it.name in table.graph.variables
         if not (is_state or is_declared or it.shape[:1] != info.shape[:1]):
             raise graph_error(

@@ -213,16 +213,31 @@ class Model:
         tracer.trace(values)
         return tracer
 
-    def _variables_in(self, graph: sw.Graph) -> dict[str, sw.Variable]:
-        variables, claims = {}, graph._onnx_claims
-        own = {self._prefix + it: zlib.crc32(self._arrays[it].ravel().data) for it in self._weights}
-        if taken := [name for name, checksum in own.items() if claims.get(name, checksum) != checksum]:
+    def _claim(self, graph: sw.Graph) -> None:
+        """Equal values show that two models share a weight on purpose, but zeroes or ones alone do not."""
+        arrays, claims = (
+            {self._prefix + it: self._arrays[it].ravel() for it in self._weights},
+            graph._onnx_claims,
+        )
+        own = {name: zlib.crc32(x.data) for name, x in arrays.items()}
+        shared = [it for it in own if it in claims]
+        taken = [it for it in shared if claims[it] != own[it]]
+        if len(shared) < len(own) and all((arrays[it] == arrays[it][:1]).all() for it in shared):
+            trained = {self._prefix + it for it in self._trainable}
+            taken += [
+                it for it in shared if it in trained or getattr(graph.variables.get(it), "trainable", False)
+            ]
+        if taken:
             raise graph_error(
                 "onnx.load",
                 f"another model in this graph also has a weight {taken[0]!r}, and the two would share it. "
                 "Give them different prefixes. To replace that model, begin again with a new sw.Graph()",
             )
         claims |= own
+
+    def _variables_in(self, graph: sw.Graph) -> dict[str, sw.Variable]:
+        self._claim(graph)
+        variables = {}
         for name in self._weights:
             x, shards = self._arrays[name], self._shards.get(name, 1)
             variables[name] = graph.variable(

@@ -122,7 +122,7 @@ class Model:
         self.keyed: dict[str, sw.nn.KeyedEmbedding] = {}
         """Its tables by key, by their weights' names in the module."""
         _namesakes.refuse_taken(
-            graph, module, {prefix + name: it.tensor for name, it in self._tracer.weights.items()}
+            graph, {prefix + name: it.tensor for name, it in self._tracer.weights.items()}
         )
         with self._halves.widened():
             self._declare(shards, init, prefix, keyed)
@@ -131,7 +131,7 @@ class Model:
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed
         self._calls = Calls(graph, self._by_key.weights(self.variables), prefix, seed)
         tensors = {self.variables[name]: it.tensor for name, it in self._tracer.weights.items()}
-        _namesakes.claim(graph, module, tensors)
+        _namesakes.claim(graph, tensors)
         self._calls.old_padding = {name: it.first_element for name, it in self._old_padding.items()}
         for name in self._tracer.unsaved:
             self._calls.watch_unsaved(name)

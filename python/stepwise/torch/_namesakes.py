@@ -11,11 +11,11 @@ import stepwise as sw
 from stepwise._graph.origin import graph_error
 
 
-def refuse_taken(graph: sw.Graph, module: object, tensors: Mapping[str, Any]) -> None:
-    """Given a module's tensors by their variables' names, none may be that of another module's tensor."""
-    for other, claimed in graph._torch_claims:
+def refuse_taken(graph: sw.Graph, tensors: Mapping[str, Any]) -> None:
+    """Given a module's tensors by their variables' names, none may be that of another tensor."""
+    for claimed in graph._torch_claims:
         for variable, tensor in claimed.items():
-            if other is not module and tensors.get(variable.name, tensor) is not tensor:
+            if tensors.get(variable.name, tensor) is not tensor:
                 raise graph_error(
                     "torch.load",
                     f"the module that was loaded at {variable.origin} also has a weight {variable.name!r}, "
@@ -24,10 +24,10 @@ def refuse_taken(graph: sw.Graph, module: object, tensors: Mapping[str, Any]) ->
                 )
 
 
-def claim(graph: sw.Graph, module: object, tensors: Mapping[sw.Variable, Any]) -> None:
+def claim(graph: sw.Graph, tensors: Mapping[sw.Variable, Any]) -> None:
     """Records the tensors for which a loaded module's variables stand."""
     again = {id(tensor): variable for variable, tensor in tensors.items()}
-    for _, claimed in graph._torch_claims:
+    for claimed in graph._torch_claims:
         # One module that is loaded twice is meant to be two copies.
         is_copy = again.keys() == set(map(id, claimed.values()))
         for variable, tensor in claimed.items():
@@ -38,7 +38,7 @@ def claim(graph: sw.Graph, module: object, tensors: Mapping[sw.Variable, Any]) -
                 variable._original = SimpleNamespace(requires_grad=variable._trainable)
             if not is_copy:
                 graph._update_guards.append(functools.partial(_refuse_untied, variable, twin))
-    graph._torch_claims.append((module, tensors))
+    graph._torch_claims.append(tensors)
 
 
 def _refuse_untied(one: sw.Variable, twin: sw.Variable, updated: sw.Variable, _: str, operands: Any) -> Any:
