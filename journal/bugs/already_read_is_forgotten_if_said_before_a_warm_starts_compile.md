@@ -6,6 +6,9 @@
 
 **Cause.** The compile brought the source's record, which took the place of the one that `resume` had written.
 
-**Fix.** A dataset remembers a session's `resume` until the next compile of a step in which weights read it. If a record has come meanwhile, the call is made again on that. A `resume` by another program, before the weights exist, still speaks only of the workspace as it then was.
+**Fix.** A dataset remembers a session's `resume`, and `fit` applies it to a record that has come since. If two records then compete, as for a model with new weights, `fit` refuses and asks for the call after the compile.
+A `resume` by another program, before the weights exist, still speaks only of the workspace as it then was.
+
+**What failed.** The first fix made the call again at the next compile with any weights. [That was too early](student_skips_files_if_a_forward_step_is_compiled_first.md), and it also chose between competing records in silence.
 
 **Test.** `tests/cluster/test_data_around_compiles.py`.

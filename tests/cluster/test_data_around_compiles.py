@@ -52,7 +52,21 @@ def test_files_may_be_called_read_before_a_warm_start_is_compiled(tmp_path, name
         train(monday, *model(add(tmp_path, 0)))
         update, data = model(add(tmp_path, 1, 2), sw.init.warm("monday"), name)
         data.resume(tuesday, already_read=["0.parquet", "1.parquet"])
+        tuesday.compile(data._graph.variables["times"][data.batch()["id"]])
         assert train(tuesday, update, data) == [1, 0, 1]
+
+
+@pytest.mark.parametrize("has_weights", [False, True])
+def test_but_that_never_costs_a_model_with_a_new_layer_its_sources_record(tmp_path, has_weights):
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        train(monday, *model(add(tmp_path, 0)))
+        update, data = model(add(tmp_path, 1, 2), sw.init.warm("monday", new=["extra"]))
+        updates = [update, data._graph.variable("extra", ()).add(1)]
+        if has_weights:
+            tuesday.read(data._graph.variables["times"])
+        data.resume(tuesday, already_read="1.parquet")
+        with pytest.raises(sw.InvalidRequest, match=r"after the compile|no whole record"):
+            train(tuesday, updates, data)
 
 
 def test_a_feature_may_be_added_beside_a_dataset_that_nothing_reads_yet(tmp_path):
@@ -78,6 +92,9 @@ def test_new_weights_beside_a_frozen_source_must_be_told_which_files_are_theirs(
         taught = sw.nn.Embedding(g, "users", 50, 1, init=sw.init.warm("teacher"))(batch["user"])
         loss = sw.stop_gradient(taught).sum() - g.variable("times", 3 * ROWS)[batch["id"]].sum()
         update = sw.optim.SGD(1).minimize(loss)
+        student.compile(loss)
+        with pytest.raises(sw.InvalidRequest, match="until the step that trains"):
+            data.resume(student, already_read=already_read)
         with pytest.raises(sw.InvalidRequest, match="made apart from its record"):
             train(student, update, data)
         data.resume(student, already_read=already_read)

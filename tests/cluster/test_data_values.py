@@ -123,8 +123,11 @@ def test_a_partition_that_a_link_hides_does_not_take_its_default(tmp_path):
     write(tmp_path / "day=5/a.parquet", {"x": [1]})
     (tmp_path / "latest").symlink_to("day=5")
     optional = sw.data.column("int64", default=0, optional=True)
-    with refused("a link hides its partition"):
-        read(tmp_path / "latest", optional, "day")
+    (tmp_path / "picked").mkdir()
+    (tmp_path / "picked/a.parquet").symlink_to("../day=5/a.parquet")
+    for link in ("latest", "picked"):
+        with refused("a link hides its partition"):
+            read(tmp_path / link, optional, "day")
     assert read(tmp_path / "latest", optional, "hour") == [0]
     assert read(tmp_path, optional, "day") == [5]
 

@@ -24,7 +24,7 @@ from stepwise._session import claims
 from stepwise.data import heritage, passes
 from stepwise.data.columns import Bag, Column
 from stepwise.data.ledger import hash_of
-from stepwise.data.origins import Origin
+from stepwise.data.origins import Origin, is_weight
 from stepwise.data.passes import Plan, Refusal
 from stepwise.data.samples import Sampler
 from stepwise.data.state import Pass, State
@@ -162,9 +162,10 @@ class Dataset:
             read.update(matched)
         vouched = [at for at, it in enumerate(names) if it in read]
         with session._budget():
+            if self._options.only_new:
+                self._check_knows_model(session)
             self._begin(session, f"{session.run}/", False, None, vouched)
-        if self._options.only_new:
-            self._vouched[session] = vouched
+        self._vouched[session] = vouched
 
     def _check_is_read(self) -> None:
         if self._batch is None:
@@ -238,9 +239,13 @@ class Dataset:
         """Takes the position to these files, if it was counted in others. The step's key has the `prefix`."""
 
         def planner(wanted: passes.Wanted, state: State) -> Plan | None:
-            if self._options.only_new:
-                return passes.next_new_pass(wanted, state, self._heritage(session, state), already_read)
-            return passes.next_pass(wanted, state, has_moved, already_read)
+            if not self._options.only_new:
+                return passes.next_pass(wanted, state, has_moved, already_read)
+            found, vouched = self._heritage(session, state), already_read
+            # What `resume` has said holds for weights that came later, unless two records then compete.
+            if vouched is None and found.token and not found.rival:
+                vouched = self._vouched.get(session)
+            return passes.next_new_pass(wanted, state, found, vouched)
 
         plan, state = self._plan(session, planner)
         if plan is None:
@@ -324,26 +329,25 @@ class Dataset:
     def _is_read_by(self, built: BuiltStep) -> bool:
         return self._batch is not None and f"{self.name}/order" in built.native.read_variables()
 
-    def _weights_of(self, built: BuiltStep) -> set[str]:
-        return {it for it, _ in built.native.outline()[0] if self._graph.variables[it].trainable}
-
     def _note_step(self, built: BuiltStep) -> None:
         """Learns which weights read it. That needs no session, so no fault can put it off."""
         if self._is_read_by(built):
-            weights = self._weights_of(built)
+            weights = {it for it, _ in built.native.outline()[0] if self._graph.variables[it].trainable}
             trained = weights.intersection(built.native.updated_variables())
             self._model = heritage.Model(self._model.used | weights, self._model.trained | trained)
 
     def _create_ledger(self, session: Session, built: BuiltStep, _answer: object) -> None:
         """No step reads the ledger, but it must be made with the position, to say which files that is in."""
-        if not self._is_read_by(built):
-            return
-        session.compile(self._first_pages)
-        # Weights may have come since `resume`, with a record of their own. What it said is meant for them.
-        if session in self._vouched and self._weights_of(built):
-            if self._heritage(session, self._state(session)).token:
-                self._begin(session, f"{session.run}/", False, None, self._vouched[session])
-            del self._vouched[session]
+        if self._is_read_by(built):
+            session.compile(self._first_pages)
+
+    def _check_knows_model(self, session: Session) -> None:
+        """A source's record is not for new weights that train alone, and only a training step shows those."""
+        graph = self._graph
+        weights = (it for it in graph.variables if is_weight(graph, it))
+        has_new = not all(map(graph._warm_starts.own_checkpoint, weights))
+        if not self._model.trained and has_new and self._heritage(session, self._state(session)).state:
+            raise InvalidRequest(f"{self!r} cannot be resumed until the step that trains has been compiled")
 
     def _heritage(self, session: Session, own: State) -> heritage.Heritage:
         return heritage.review(session, self.name, own, self._model)

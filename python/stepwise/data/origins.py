@@ -103,7 +103,7 @@ def carry(session: Session, built: BuiltStep) -> BuiltStep:
     filed = {name for name, it in imports.items() if "File" in it}
     watched = [data.name for data in graph._datasets if data._options.only_new or filed]
     names = (name for name, _ in built.native.outline()[0]) if watched else sources
-    if not (weights := [it for it in names if _is_weight(graph, it)]):
+    if not (weights := [it for it in names if is_weight(graph, it)]):
         return built
     arrival = _Arrival(session, graph)
     missing, changed, has_model = [it for it in weights if it not in arrival.held], dict[str, str](), False
@@ -119,7 +119,7 @@ def carry(session: Session, built: BuiltStep) -> BuiltStep:
         changed |= {
             it: json.dumps({"Checkpoint": sources[it] | {"checkpoint": checkpoint.id}}) for it in coming
         }
-    if missing and not has_model and not any(_is_weight(graph, it) for it in arrival.held):
+    if missing and not has_model and not any(is_weight(graph, it) for it in arrival.held):
         for name in watched:
             arrival.note_cold(name)
     filed = {
@@ -131,7 +131,7 @@ def carry(session: Session, built: BuiltStep) -> BuiltStep:
     return dataclasses.replace(built, native=built.native.with_sources(changed)) if changed else built
 
 
-def _is_weight(graph: Graph, name: str) -> bool:
+def is_weight(graph: Graph, name: str) -> bool:
     """A fork's variables are of no known role. It takes the datasets along with all else."""
     variable = graph.variables.get(name)
     return variable is not None and variable.trainable and variable._role in (None, "Weight")
@@ -159,7 +159,7 @@ class _Arrival:
     def _is_whole(self, source: _Source, coming: list[str]) -> bool:
         """Whether these variables are the first of a model that comes whole from the source."""
         graph, starts = self._graph, self._graph._warm_starts
-        weights = [it for it in graph.variables if _is_weight(graph, it)]
+        weights = [it for it in graph.variables if is_weight(graph, it)]
         sources = {it: starts.source_of(it).get("Checkpoint") for it in weights if it in starts}
         alike = [name for name, it in sources.items() if it and it["workspace"] == source.workspace]
         # The graph may have only a part of the workspace's model.

@@ -425,8 +425,8 @@ def _refuse_doubtful(wanted: Wanted, past: _Past, heritage: Heritage) -> None:
         raise Refusal(
             "trains weights that were made apart from its record of files, and have had "
             f"{'less' if own[at] else 'more'} of {past.files[at].name} than that says. To go by its record, "
-            "call its resume(session), with already_read=[PATTERN, ...] for any other files to pass over. To "
-            "read all the files, give it another name"
+            "call its resume(session) after the compile, with already_read=[PATTERN, ...] for any other "
+            f"files to pass over{'. To read all the files, give it another name' if own[at] else ''}"
         )
 
 

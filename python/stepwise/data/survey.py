@@ -156,11 +156,9 @@ def _check_presence(source: str, column: Column, at: int, files: dict[str, Any])
     has_default = column.default is not None and not column._may_vary()
     if column.optional and not has_default and not column._may_vary():
         raise BadFiles(f"column {source!r} is optional, so it needs a default")
-    for folder in {os.path.dirname(it) for it in lacking if it[:5] != "s3://"}:
-        if f"/{source.lower()}=" in (real := os.path.realpath(folder)).lower():
-            raise BadFiles(
-                f"{folder}, column {source!r}: a link hides its partition. Give its own path, {real}"
-            )
+    for place in (it for it in lacking if it[:5] != "s3://"):
+        if f"/{source.lower()}=" in (real := os.path.dirname(os.path.realpath(place))).lower():
+            raise BadFiles(f"{place}, column {source!r}: a link hides its partition. Give the path {real}")
     if lacking and not column.optional and (not has_default or len(lacking) == len(files)):
         names = ", ".join(dict.fromkeys(name for name in files[lacking[0]]["names"]))
         absent = f"no folder is named {source}=VALUE" if column.is_partition else "there is no such column"
