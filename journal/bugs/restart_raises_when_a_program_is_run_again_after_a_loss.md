@@ -4,6 +4,8 @@
 
 **Found by** the test pass on the clients. `dd8ab6c7` does the same.
 
-**Cause.** `restart` reads the dataset's position, which the run may not do until it has acknowledged the loss. Only `sw.fit` acknowledges one by itself. No fix was tried.
+**Cause.** `restart` reads the dataset's position, which the run may not do until it has acknowledged the loss. Only `sw.fit` acknowledges one by itself.
+
+**Weighed, and not built.** The call could return and leave its step to the next loop. But a program that then acknowledged the loss and ran plain steps would read from the old position, in silence.
 
 **Test.** `tests/open_bugs/test_open_reruns_of_passes.py`.

@@ -1,13 +1,20 @@
 """A program that is run again passes over what it has done, and is told the truth about the rest."""
 
+import contextlib
 import os
 import signal
 
 import pytest
-from fit_programs import Crash, adding, crash
+from fit_programs import ROWS, Crash, adding, counting, crash, once, write
 from waiting import eventually
 
 import stepwise as sw
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with sw.local(1, 1, read_roots=tmp_path_factory.getbasetemp()) as cluster:
+        yield cluster
 
 
 @pytest.mark.parametrize("has_callback", [False, True])
@@ -113,3 +120,41 @@ def test_a_loop_blames_the_rollback_that_undid_the_steps_before_it(cluster, monk
         ) as it:
             sw.fit(step, 10, 1, on_result=roll_back)
         assert [loss.generation for loss in it.value.losses] == [loss.generation for loss in other.losses()]
+
+
+def crash_and_lose_batches(cluster, workspace, program):
+    with pytest.raises(Crash), cluster.session(workspace, "night") as session:
+        program(session, once(3, crash))
+    with cluster.session(workspace) as operator:
+        operator.restore(operator.checkpoints()[-1])
+
+
+@pytest.mark.filterwarnings("ignore:a rollback also undid", "ignore:the run has already")
+@pytest.mark.parametrize("source", ["pass", "new files", "function", "iterator"])
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_only_a_loop_with_no_batch_left_leaves_the_loss_to_its_programs_later_one(
+    cluster, tmp_path, source, goes_on
+):
+    workspace, folder = f"later {source} {goes_on}", write(tmp_path / "logs" / "1", id=range(ROWS)).parent
+    if source == "new files":
+        with cluster.session(workspace) as session:
+            sw.fit(*counting(session, folder, rows=2 * ROWS, only_new=True))
+        write(folder / "2", id=range(ROWS, 2 * ROWS))
+
+    def program(session, on_result=None):
+        new = {"rows": 2 * ROWS, "only_new": True} if source == "new files" else {}
+        step, data = counting(session, folder, **new)
+        others = {"function": lambda index: {} if index < 20 else None, "iterator": ({} for _ in range(20))}
+        sw.fit(step, others.get(source, data), steps=5 if goes_on and on_result else None)
+        if source == "pass":
+            data.restart(session)
+            sw.fit(step, data, on_result=on_result)
+        else:
+            sw.fit(adding(session), 10, on_result=on_result)
+
+    crash_and_lose_batches(cluster, workspace, program)
+    with cluster.session(workspace, "night") as session:
+        with pytest.raises(sw.StepsLost, match="not this loop's") if goes_on else contextlib.nullcontext():
+            program(session)
+            assert set(session.read("seen").tolist()) == {2 if source == "pass" else 1}
+            assert source == "pass" or session.read("total") == 10

@@ -40,7 +40,7 @@ def three_passes(folder, restarts_first, stops_at=None):
 @pytest.mark.parametrize(
     "restarts_first",
     [
-        pytest.param(False, marks=known_issue("finished_pass_raises_for_a_later_passes_lost_steps")),
+        False,
         pytest.param(True, marks=known_issue("restart_raises_when_a_program_is_run_again_after_a_loss")),
     ],
 )

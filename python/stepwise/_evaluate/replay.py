@@ -72,6 +72,8 @@ class Replay:
 def _copy_of(batch: Feeds) -> bytes:
     """Its values, or nothing if they cannot be copied."""
     try:
-        return pickle.dumps(list(batch.values()), pickle.HIGHEST_PROTOCOL)
+        # A slice of a PyTorch tensor would be pickled with all the rest of it.
+        values = [it.detach().clone() if hasattr(it, "untyped_storage") else it for it in batch.values()]
+        return pickle.dumps(values, pickle.HIGHEST_PROTOCOL)
     except (pickle.PicklingError, TypeError, AttributeError):
         return b""

@@ -43,6 +43,13 @@ class Batches:
         """How many batches have committed with no gap. `committed` finds their indices in the history."""
         return nth_missing(committed(), 0)
 
+    def end_at(self, index: int) -> bool:
+        """Whether none is known to follow so many. It is asked while the session has a loss to hear of."""
+        try:
+            return self.get(index) is None
+        except StepsLost:
+            return False
+
 
 class Epochs(Batches):
     """A dataset's batches, which the step reads for itself. They end when its last epoch does."""
@@ -74,6 +81,13 @@ class Epochs(Batches):
         # position is another order's, either this loop ended earlier, or its next step fails and says why.
         self.length = dataset.steps if remaining is None else nth_missing(indices, remaining)
         return nth_missing(indices, 0)
+
+    def end_at(self, index: int) -> bool:
+        # After a whole pass, the program may have restarted the dataset for its next loop.
+        if self._dataset.steps is not None and index >= self._dataset.steps:
+            return True
+        with self._step.session._open_onlooker() as onlooker:
+            return self._dataset._remaining(onlooker) == 0
 
 
 def length_of(batches: Any) -> int | None:

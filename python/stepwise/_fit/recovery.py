@@ -200,8 +200,9 @@ class Recovery:
                 f"older variable may have that name again: {loss.reason}. Call session.acknowledge(error), "
                 "and drop it again"
             )
-        had_ended = self.progress.reached is None and self._standing(history) >= self._limit()
-        undone = self.others.find_undone(history, losses, had_ended)
+        undone = self.others.find_undone(history, losses, had_ended=False)
+        if undone and self._had_ended(history):
+            undone = self.others.find_undone(history, losses, had_ended=True)
         if undone := undone or self.others.find_orphaned(history, losses):
             notes.refused[self.prefix] = losses[-1].generation
             return (
@@ -218,6 +219,13 @@ class Recovery:
                 f"{deepest.reason}. Ask for at least {owed} batches, or call session.acknowledge(error)"
             )
         return None
+
+    def _had_ended(self, history: list[Commit]) -> bool:
+        """Whether this call finds that the loop has no batch left."""
+        if self.progress.reached is not None:
+            return False
+        standing = self._standing(history)
+        return standing >= self._limit() or (standing > 0 and self.batches.end_at(standing))
 
     def _goes_on_from(self, history: list[Commit]) -> int:
         """The next batch for which the program will be called, if this history stands."""

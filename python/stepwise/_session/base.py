@@ -254,6 +254,10 @@ class Session(Backend):
     def _open_other(self, workspace: str) -> Session:
         """A session of the same user, on another workspace."""
 
+    def _open_onlooker(self) -> contextlib.AbstractContextManager[Session]:
+        """A session on this workspace that can read it now, whatever losses this one has to hear of."""
+        return contextlib.nullcontext(self)
+
     @abstractmethod
     def _fork_into(self, other: Session, checkpoint: Checkpoint) -> None:
         """Makes the empty workspace of such a session a fork of a checkpoint, with this one's shards."""

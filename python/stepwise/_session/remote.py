@@ -176,6 +176,9 @@ class RemoteSession(Session):
     def _open_other(self, workspace: str) -> Session:
         return connect(self._addresses, workspace, credentials=self._credentials)
 
+    def _open_onlooker(self) -> Session:
+        return connect(self._addresses, self.workspace, owner=self._owner, credentials=self._credentials)
+
     def _fork_into(self, other: Session, checkpoint: Checkpoint) -> None:
         assert isinstance(other, RemoteSession), "this session has opened it"
         source, like = forks.Source(self.workspace, checkpoint.id, self._owner), self.variables()

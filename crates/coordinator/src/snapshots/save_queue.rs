@@ -143,7 +143,7 @@ impl Save {
         Self { spends_its_cut: save.spends_its_cut && !save.is_exact(), ..save }
     }
 
-    fn is_exact(&self) -> bool {
+    pub(super) fn is_exact(&self) -> bool {
         self.placed.as_ref().is_some_and(|placed| placed.name().is_some())
     }
 

@@ -24,8 +24,9 @@ impl Snapshots {
         self.forget_idle_full_save(cx);
     }
 
-    /// The first save starts again, and takes those behind it along to keep them in order.
-    pub(super) fn move_saves_to_the_present(
+    /// The first save starts again from a later cut, and takes those behind it along to keep them in order. That is the cut of the
+    /// next named save, which can have no other, or else the present.
+    pub(super) fn move_saves_on(
         &mut self,
         cx: &mut Context,
         durability: &mut WorkspaceDurability,
@@ -33,8 +34,12 @@ impl Snapshots {
     ) -> Stage {
         let stage = std::mem::replace(&mut self.saves.queue[0].stage, Stage::Waiting);
         self.abandon_stage(cx, durability, stage);
-        let cut = Cut::of(cx.metadata(self.id), present.to_vec());
-        self.saves.queue.iter_mut().for_each(|save| save.cut = cut.clone());
+        let queue = &mut self.saves.queue;
+        let (end, cut) = match queue.iter().position(|it| it.is_exact() && it.cut.head != queue[0].cut.head) {
+            Some(at) => (at, queue[at].cut.clone()),
+            None => (queue.len(), Cut::of(cx.metadata(self.id), present.to_vec())),
+        };
+        queue.range_mut(..end).for_each(|save| save.cut = cut.clone());
         Stage::Waiting
     }
 

@@ -274,9 +274,9 @@ impl Snapshots {
                         || self.chore_batches.has_lost_version(chore_batch)
                             && save.cut.head != cx.metadata(self.id).head =>
                 {
-                    log_in!(info, cx.state(self.id), "an interrupted save begins again, from the present");
+                    log_in!(info, cx.state(self.id), "an interrupted save begins again, from a later step");
                     save.spends_its_cut = false;
-                    self.move_saves_to_the_present(cx, durability, present)
+                    self.move_saves_on(cx, durability, present)
                 }
                 &mut Stage::Writing(serial, chore_batch) => {
                     self.chore_batches.pass_news_of_store(chore_batch, &mut self.saves.store, cx.now);
@@ -350,7 +350,7 @@ impl Snapshots {
                             );
                             Probe::SaveFoundFlaw.hit();
                             self.saves.queue[0].repairs += 1;
-                            self.move_saves_to_the_present(cx, durability, present)
+                            self.move_saves_on(cx, durability, present)
                         }
                     }
                 }

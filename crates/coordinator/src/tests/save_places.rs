@@ -2,6 +2,7 @@
 
 use stepwise_program::Placer;
 use stepwise_protocol::client::{CallId, Checkpoint, CompiledId, Error, Reply, Request, Submit};
+use stepwise_protocol::control::{ChoreError, Report};
 use stepwise_protocol::keeps::Keep;
 
 use super::sharing::adding_to;
@@ -170,6 +171,19 @@ fn a_reshard_that_is_sent_again_does_not_undo_a_later_one() {
     assert_eq!(send_again(&mut world, &mut first, call, reshard(3)), Ok(Reply::Done));
     let metadata = &world.ledger.workspaces.values().next().unwrap().metadata;
     assert_eq!(metadata.variable("v").unwrap().1.homes.len(), 4);
+}
+
+#[test]
+fn a_named_save_keeps_its_step_when_the_one_ahead_of_it_begins_again() {
+    let (mut world, mut keeper, _) = holding();
+    let calls = [(Request::Save, "b"), (named("night", false), "c")].map(|(save, key)| {
+        let call = world.send(&mut keeper, save);
+        world.run(&mut keeper, key).unwrap();
+        call
+    });
+    let (machine, order) = world.saves.take().unwrap().remove(0);
+    world.report(machine, Report::Chore(order.id, Err(ChoreError::Spent)));
+    assert_eq!(calls.map(|call| saved(world.wait(&keeper, call)).step.0), [2, 2]);
 }
 
 #[test]

@@ -65,6 +65,18 @@ fn a_shard_whose_checkpoint_is_damaged_is_waited_for() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: machine_with_the_only_sound_copy_is_awaited_without_end")]
+fn the_wait_for_such_a_shard_ends() {
+    let (mut world, mut client) = busy();
+    world.store.retain(|path, _| !path.contains("/parts/"));
+    world.call(&mut client, Request::Scrub).unwrap();
+    world.disconnect(PARAMETER);
+    world.pass(10 * world.settings.shard_grace);
+    let is_waiting = matches!(world.run(&mut client, "c"), Err(Error::Unavailable(_)));
+    assert!(!is_waiting, "known issue: machine_with_the_only_sound_copy_is_awaited_without_end");
+}
+
+#[test]
 fn a_restore_of_a_checkpoint_that_went_with_the_store_is_refused() {
     for wait in [0, 12] {
         let (mut world, mut client) = busy();
