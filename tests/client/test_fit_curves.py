@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from fit_programs import Crash, crash, once
@@ -66,6 +67,14 @@ def test_a_program_that_is_run_again_keeps_the_points_of_its_finished_loops(clus
             with cluster.session(workspace) as operator:
                 operator.restore(operator.checkpoints()[-1])
     assert curve(tmp_path) == [point for point in line(13) if rolls_back or point != (8, 8)]
+
+
+@pytest.mark.parametrize("logdir", ["s3://bucket/logs", Path("gs://bucket") / "logs"])
+def test_a_buckets_address_is_not_taken_for_a_folder(tmp_path, monkeypatch, logdir):
+    monkeypatch.chdir(tmp_path)
+    with sw.serial() as session, pytest.raises(ValueError, match="local folder"):
+        sw.fit(counting(session), 1, logdir=logdir)
+    assert not list(tmp_path.iterdir())
 
 
 def test_loops_that_take_turns_make_one_curve(session, tmp_path):

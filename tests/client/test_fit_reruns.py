@@ -153,8 +153,35 @@ def test_only_a_loop_with_no_batch_left_leaves_the_loss_to_its_programs_later_on
             sw.fit(adding(session), 10, on_result=on_result)
 
     crash_and_lose_batches(cluster, workspace, program)
-    with cluster.session(workspace, "night") as session:
-        with pytest.raises(sw.StepsLost, match="not this loop's") if goes_on else contextlib.nullcontext():
-            program(session)
-            assert set(session.read("seen").tolist()) == {2 if source == "pass" else 1}
-            assert source == "pass" or session.read("total") == 10
+    outcome = pytest.raises(sw.StepsLost, match="not this loop's") if goes_on else contextlib.nullcontext()
+    with cluster.session(workspace, "night") as session, outcome:
+        program(session)
+        assert set(session.read("seen").tolist()) == {2 if source == "pass" else 1}
+        assert source == "pass" or session.read("total") == 10
+
+
+class Loader:
+    """Like PyTorch's with several workers, each of which ends with a short batch."""
+
+    def __init__(self, batches):
+        self.batches = batches
+
+    def __len__(self):
+        return 7
+
+    def __iter__(self):
+        return ({} for _ in range(self.batches))
+
+
+@pytest.mark.parametrize("is_rerun", [False, True])
+def test_a_loader_that_gives_more_batches_than_its_length_has_them_all_replayed(cluster, is_rerun):
+    with cluster.session(f"loader {is_rerun}") as session, cluster.session(session.workspace) as operator:
+        step, empty = adding(session), operator.save()
+        if is_rerun:
+            sw.fit(step, Loader(9), name="loop", final_save=False)
+            operator.restore(empty)
+            with pytest.raises(sw.StepsLost, match="past the end of this call"):
+                sw.fit(step, Loader(8), name="loop")
+        roll_back = None if is_rerun else once(8, lambda: operator.restore(empty))
+        assert sw.fit(step, Loader(9), name="loop", on_result=roll_back).lost_steps == 9
+        assert session.read("total") == 9

@@ -1,4 +1,4 @@
-"""An evaluation that starts again keeps copies of its batches, and not of the tensor that they are cut from."""
+"""An evaluation that starts again keeps copies of its batches, not of the tensor that they are cut from."""
 
 import torch
 

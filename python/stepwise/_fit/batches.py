@@ -43,6 +43,9 @@ class Batches:
         """How many batches have committed with no gap. `committed` finds their indices in the history."""
         return nth_missing(committed(), 0)
 
+    def look_beyond_length(self, count: int) -> None:
+        """Raises the length towards this count, if it was only an estimate and there are more batches."""
+
     def end_at(self, index: int) -> bool:
         """Whether none is known to follow so many. It is asked while the session has a loss to hear of."""
         try:
@@ -128,7 +131,14 @@ class Buffered(Batches):
             self._kept.append(work := self._step._prepare(self._drawn[0]))
             self._drawn.clear()
             self.kept_bytes += work.feeds.nbytes + _OVERHEAD_BYTES
+            if self.length is not None:
+                # A `DataLoader` with several workers may give more than it says.
+                self.length = max(self.length, self.first + len(self._kept))
         return self._kept[index - self.first]
+
+    def look_beyond_length(self, count: int) -> None:
+        if self.length is not None and self.length < count:
+            self.end_at(count - 1)
 
     def _draw(self) -> list[Any]:
         """The next feeds, or none at the end."""

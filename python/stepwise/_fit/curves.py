@@ -11,6 +11,7 @@ import contextlib
 import fcntl
 import json
 import os
+import re
 import secrets
 import threading
 import time
@@ -66,6 +67,9 @@ class Curves:
 
     @classmethod
     def of(cls, folder: str | os.PathLike[str]) -> Curves:
+        # A `Path` keeps only one of an address's two slashes.
+        if re.match(r"[a-z][a-z0-9]+:/", os.fspath(folder)):
+            raise ValueError("logdir must be a local folder, not the address of a bucket or a server")
         with cls._lock:
             path = Path(folder).resolve()
             return cls._open.get(path) or cls._open.setdefault(path, cls(path))

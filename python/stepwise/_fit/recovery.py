@@ -211,6 +211,7 @@ class Recovery:
             )
         self.progress.may_owe = start.earlier_end(losses)
         owed = max(self.progress.owed, self.progress.may_owe)
+        self.batches.look_beyond_length(int(min(owed, self.progress.end)))
         if owed > max(
             self.progress.end if isinstance(self.batches, Epochs) else self._limit(), self._standing(history)
         ):
