@@ -95,6 +95,36 @@ def test_a_recovery_leaves_room_for_another_users_steps(tmp_path):
             assert ada.variables()[0].homes != bob.variables()[0].homes
 
 
+@pytest.mark.parametrize("are_saved", [False, True])
+def test_a_recovery_is_placed_by_the_pending_gradients_of_its_checkpoint(tmp_path, are_saved):
+    """A table of 48 MiB has 94 MiB of them either in its checkpoint or at the crash."""
+
+    def add_machine(parameter_tasks, compute_tasks, memory):
+        cluster.agent_flags = [f"--parameter-memory={memory}", f"--compute-memory={memory}"]
+        machine = cluster.add_machine(parameter_tasks, compute_tasks)
+        cluster.wait_until_up()
+        return machine
+
+    def outcome():
+        error = error_of(session.read, "table", [0])
+        return error if isinstance(error, sw.StepsLost) or "no room" in str(error) else None
+
+    with contextlib.closing(Cluster(tmp_path, Loopback(), masters=1, shard_grace=12)) as cluster:
+        doomed = add_machine(1, 0, "512MiB")
+        add_machine(0, 1, "48MiB")
+        with cluster.session("bob", user="bob") as session:
+            step = lookups(session, 48 * ROWS_A_MIB, 24_000, delay=16)
+            train(step, 24_000, times=18 if are_saved else 1)
+            session.save()
+            if are_saved:
+                session.apply_pending(step)
+            else:
+                train(step, 24_000, times=18)
+            add_machine(1, 0, "100MiB")
+            cluster.remove_machine(doomed)
+            assert isinstance(eventually(outcome, 60), sw.Unavailable if are_saved else sw.StepsLost)
+
+
 def test_a_new_table_is_not_given_the_memory_of_pending_gradients(shared):
     step = lookups(shared.session("ada", user="ada"), 48 * ROWS_A_MIB, 24_000, delay=16)
     train(step, 24_000, times=19)

@@ -19,6 +19,11 @@ pub fn raise_open_files_limit() {
     let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
+/// How many open files this process may have.
+pub fn open_files_limit() -> u64 {
+    process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
 /// Makes whatever this process and its children write, such as checkpoints and logs, readable by its own user alone.
 pub fn keep_files_private() {
     process::umask(Mode::RWXG | Mode::RWXO);

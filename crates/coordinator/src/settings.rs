@@ -52,6 +52,8 @@ pub struct Settings {
     pub shard_grace: Duration,
     /// False if the operator has said that the cluster has no parameter tasks, so that compute tasks hold its variables.
     pub has_parameter_tasks: bool,
+    /// How many files the master may have open.
+    pub open_files: u64,
     /// How many checkpoints a workspace keeps.
     pub checkpoints_kept: usize,
     /// For how many of a workspace's training loops the last checkpoint stays, however many have followed it.
@@ -95,6 +97,7 @@ impl Default for Settings {
             patience: stepwise_protocol::timing::LEADER_PATIENCE,
             shard_grace: Duration::from_secs(45),
             has_parameter_tasks: true,
+            open_files: u64::MAX,
             checkpoints_kept: 5,
             loops_kept: 7,
             manifest_bytes: 512 << 20,

@@ -134,6 +134,7 @@ impl Master {
         settings.shard_grace = self.shard_grace.unwrap_or(settings.shard_grace);
         settings.checkpoints_kept = self.checkpoints_kept;
         settings.loops_kept = self.loops_kept;
+        settings.open_files = process::open_files_limit();
         let are_others_stopped = self.others_are_stopped;
         let config = MasterConfig {
             listen,

@@ -16,6 +16,8 @@ use crate::outbox::Caller;
 
 /// How long a connection beyond its user's limit is kept, so that it can be told why.
 const TIME_TO_BE_TOLD: Duration = Duration::from_secs(2);
+/// Connections leave one part in this many of the files that a master may have open.
+const FILES_SHARE: u64 = 4;
 
 impl Access {
     pub fn check(&self, cx: &Context, user: Option<&str>) -> Result<(), Error> {
@@ -67,10 +69,18 @@ impl Coordinator {
     }
 
     pub(crate) fn client_connected(&mut self, connection: ConnectionId, user: Option<String>) {
-        let others = self.clients.values().filter(|it| it.user == user && it.access.excess.is_none());
+        let own = self.clients.values().filter(|it| it.user == user && it.access.excess.is_none()).count();
+        // Rule: connections leave the master files for its log and its store, and no user takes over half of what others leave.
+        let for_connections = self.cx.settings.open_files - self.cx.settings.open_files / FILES_SHARE;
+        let others = self.clients.len() - own + self.cx.members.by_connection.len();
+        let share = for_connections.saturating_sub(others as u64) / 2;
         // The masters' own dashboards connect as operators, and an operator must be able to undo any limit.
-        let most = if user.is_some() { self.cx.limit(user.as_deref(), Limit::Connections) } else { u64::MAX };
-        let exceeded = Limit::Connections.check(others.count() as u64 + 1, most).err();
+        let most = if user.is_some() {
+            self.cx.limit(user.as_deref(), Limit::Connections).min(share)
+        } else {
+            u64::MAX
+        };
+        let exceeded = Limit::Connections.check(own as u64 + 1, most).err();
         let excess = exceeded.map(|exceeded| (exceeded, self.cx.now + TIME_TO_BE_TOLD));
         self.clients.insert(connection, Client::new(user, Access { excess }, self.cx.ledger.serial));
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use stepwise_graph::Occupancy;
 use stepwise_ledger::catalog::{Declaration, SavedState, SavedVariable};
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::saving::{Repair, Saving};
@@ -10,6 +11,7 @@ use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_planner::{Cluster, place_copies};
 use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::client::Error;
+use stepwise_protocol::control::Recipe;
 use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 
 use super::Shards;
@@ -69,7 +71,14 @@ impl HomeFinder {
         }
         cx.members.kept_room.clear();
         cx.members.room_owed_since.take_if(|_| cx.fence.is_checked());
-        let (homeless, expected) = (find_homeless(cx, &is_proven), find_expected(recovering));
+        let mut homeless = find_homeless(cx, &is_proven);
+        let resized =
+            Vec::from_iter(homeless.iter().filter_map(|it| Some((it.id.0, size_as_saved(cx, it)?))));
+        if !resized.is_empty() {
+            resized.into_iter().for_each(|(workspace, edit)| cx.edit(workspace, edit));
+            homeless = find_homeless(cx, &is_proven);
+        }
+        let expected = find_expected(recovering);
         let work = homeless
             .iter()
             .chain(&expected)
@@ -317,6 +326,29 @@ fn find_homeless(cx: &Context, is_proven: impl Fn(WorkspaceId) -> bool) -> Vec<H
         homeless.retain(|it| is_pinned(&it.declaration.variable));
     }
     homeless
+}
+
+/// Has a sparse variable's homeless shards count for what they will be loaded with, unless they already do.
+///
+/// A holder that comes back instead tells of their sizes again.
+fn size_as_saved(
+    cx: &Context,
+    Homeless { id: (workspace, id), declaration, kept, .. }: &Homeless,
+) -> Option<Edit> {
+    let variable = &declaration.variable;
+    if !variable.is_sparse() || cx.ledger.log_version() < 12 {
+        return None;
+    }
+    let saved = cx.metadata(*workspace).base().and_then(|base| base.variables.get(id));
+    let resized = |shard| {
+        let Recipe { rows, source, saved, .. } = declaration.recipe(saved, shard);
+        let parts = source.parts.iter().chain(&saved).map(|part| (part.span.clone(), part.bytes));
+        let bytes = Occupancy::from_iter(parts).bytes_in(&rows);
+        (bytes != variable.occupancy.bytes_in(&rows)).then_some((shard, bytes))
+    };
+    let lost = (0..).zip(kept).filter_map(|(shard, home)| home.is_none().then_some(shard));
+    let sizes: BTreeMap<_, _> = lost.filter_map(resized).collect();
+    (!sizes.is_empty()).then_some(Edit::Occupancy(*id, sizes))
 }
 
 /// The variables of the workspaces that are being recovered, under ids that no workspace has.
