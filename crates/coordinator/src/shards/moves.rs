@@ -63,6 +63,8 @@ struct Early {
     /// None if it has waited for the machines to find a new leader. One that has not come by then is not about to.
     patience: Option<Patience>,
     retry_at: Duration,
+    /// When it began to wait, and for what.
+    stall: (Duration, String),
 }
 
 impl Waiting {
@@ -130,7 +132,8 @@ impl Shards {
     ) -> Result<(), Error> {
         let (user, request) = (user.map(Into::into), request.clone());
         let patience = cx.members.assembled.then(|| Patience::new(cx.now));
-        self.try_move(cx, Early { caller, user, request, patience, retry_at: cx.now })
+        let stall = (cx.now, "the machines have yet to find the leader".into());
+        self.try_move(cx, Early { caller, user, request, patience, retry_at: cx.now, stall })
     }
 
     /// Rule: a passing condition is waited out.
@@ -139,6 +142,7 @@ impl Shards {
         {
             (Err(Error::Unavailable(_) | Error::Placement(_)), _) if !cx.members.assembled => {}
             (Err(Error::Unavailable(why)), Some(patience)) if !is_to_drained(cx, &early.request) => {
+                early.stall.1.clone_from(&why);
                 patience.wait_or_fail(Wait::Trouble(cx.now, why), cx.now, &cx.settings).map_or(Ok(()), Err)?
             }
             (outcome, _) => return outcome,
@@ -301,6 +305,15 @@ impl Shards {
             self.try_move(cx, early).unwrap_or_else(|error| cx.out.refuse(caller, error));
         }
         let mut waits = Vec::new();
+        for early in std::mem::take(&mut self.moves.early) {
+            let (Caller { connection, call }, (began, why)) = (early.caller, &early.stall);
+            if let Some(error) = verdict(connection, Waiter { call, began: *began, kind: CallKind::Other }) {
+                cx.out.refuse(early.caller, error);
+            } else {
+                waits.push((early.caller, Wait::Trouble(cx.now, why.clone())));
+                self.moves.early.push(early);
+            }
+        }
         for mut waiting in std::mem::take(&mut self.moves.waiting) {
             self.record_arrivals(cx, &waiting);
             let progress = match waiting.lost_room.take() {

@@ -52,6 +52,21 @@ fn a_change_of_holders_waits_for_machines_that_are_a_moment_late() {
 }
 
 #[test]
+fn that_wait_adds_up_with_the_calls_other_stalls() {
+    for kind in 0..3 {
+        let ((mut world, mut client, checkpoint), counts) = (saved(), vec![("v".to_string(), 4)]);
+        [PARAMETER, OTHER].into_iter().for_each(|machine| world.disconnect(machine));
+        world.pass(seconds(3));
+        let requests =
+            [move_to(None), Request::RestoreOnto(checkpoint, counts.clone()), Request::Reshard(counts)];
+        let call = world.send(&mut client, requests[kind].clone());
+        let before = world.stalled_for(&mut client, call);
+        world.pass(seconds(5));
+        assert!(world.stalled_for(&mut client, call) > before + seconds(4), "{:?}", requests[kind]);
+    }
+}
+
+#[test]
 fn it_fails_in_time_if_they_stay_away() {
     for kind in 0..3 {
         let ((mut world, mut client, checkpoint), counts) = (saved(), vec![("v".to_string(), 4)]);
