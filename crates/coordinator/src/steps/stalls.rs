@@ -152,6 +152,12 @@ impl Steps {
         stalls
     }
 
+    /// Those who have such a barrier in the order.
+    pub fn callers_of_barriers(&self, is_it: impl Fn(&Request) -> bool) -> Vec<Caller> {
+        let slots = self.order.slots.iter().filter(|slot| !slot.is_withdrawn());
+        slots.filter(|slot| slot.pending.barrier().is_some_and(&is_it)).map(|it| it.pending.caller).collect()
+    }
+
     /// The barriers that give way to a step which has been restarted, while all such steps ahead of them are stalled.
     pub fn stalled_barriers(&self, stalls: &[Stall], gives_way: impl Fn(&Request) -> bool) -> Vec<Stall> {
         let (mut barriers, mut cause) = (Vec::new(), None::<&Stall>);

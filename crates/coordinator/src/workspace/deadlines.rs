@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_protocol::client::{AbsentRows, ArrivingSteps, CallId, Progress, SessionId, Work};
+use stepwise_protocol::client::{AbsentRows, ArrivingSteps, CallId, Progress, Request, SessionId, Work};
 use stepwise_protocol::deadline::{Cause, Scope};
 use stepwise_protocol::timing::{PROMISED_BOUND, UNNOTICED};
 
@@ -107,6 +107,12 @@ impl Workspace {
         }
         let mut stalled = self.snapshots.stalled_chores(cx, &self.shards);
         stalled.extend(self.shards.stalled_moves(cx));
+        let restores = self.steps.callers_of_barriers(|request| {
+            matches!(request, Request::RestoreOnto(_, counts) if self.shards.awaits_hosts_for_restore(cx, counts))
+        });
+        let lacks_hosts =
+            || Wait::Trouble(cx.now, "the new shards need a machine that cannot be reached".into());
+        self.note_waits(cx, restores.into_iter().map(|caller| (caller, lacks_hosts())));
         stalled.iter().for_each(|stall| self.accounts.note_silence(stall, cx.now));
         self.watch_queues(cx);
         if let Err(Wait::Trouble(since, why)) = self.durability.check_answers(cx) {
