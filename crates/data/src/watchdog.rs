@@ -25,7 +25,7 @@ const CHECKS_OF_A_SILENT_READ: u32 = 2;
 /// With this many threads left behind in one folder, its reads fail at once, so that the process does not run out of threads.
 const MOST_STUCK: usize = 16;
 /// One read is still let through this often, since a file system that is mounted afresh frees no thread.
-const PROBE_EVERY: Duration = Duration::from_secs(300);
+const PROBE_EVERY: Duration = Duration::from_secs(20);
 
 thread_local! {
     /// How many calls to the file system this thread has begun, plus how many have returned. It is odd during one.
@@ -218,5 +218,15 @@ mod tests {
         while !watchdog.admits("/hung", later) {
             std::thread::yield_now();
         }
+    }
+
+    #[test]
+    fn a_folder_whose_threads_never_return_is_tried_again_within_a_calls_bound() {
+        let (watchdog, lock) = (hasty(), Arc::new(RwLock::new(())));
+        let _hang = lock.write().unwrap();
+        for _ in 0..MOST_STUCK {
+            watchdog.run("/hung", read_behind(&lock)).unwrap_err();
+        }
+        assert!(watchdog.admits("/hung", Instant::now() + Duration::from_secs(30)));
     }
 }
