@@ -11,3 +11,4 @@
 **Cost.** After a recovery from the wrong backup, the right one needs the masters started on empty folders, even if nobody has saved. The error says so.
 
 **Test.** `nor_is_one_that_has_confirmed_only_a_step`, in the coordinator's `tests/backups.rs`.
+The program that showed the bug no longer reaches its end, since no new session opens while the cluster refuses that backup.
