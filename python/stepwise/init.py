@@ -10,6 +10,7 @@ import fnmatch
 import hashlib
 import math
 import os
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
@@ -286,6 +287,8 @@ def from_file(
     place = os.fspath(path)
     if not isinstance(place, str) or not isinstance(name, str | None):
         raise TypeError("from_file takes a path and a tensor's name")
+    if place.startswith("s3://") and re.search(r"\?[A-Za-z_][\w.-]{3,}=", place):
+        raise ValueError("from_file takes no settings after a `?`: give the agents the AWS_* variables")
     place = place if place.startswith("s3://") else os.path.abspath(place)
     return Import(
         lambda own_name: {"File": {"path": place, "tensor": own_name if name is None else name}},

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::HttpError;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -30,6 +31,8 @@ use crate::skew;
 const RETRY_FOR: Duration = Duration::from_secs(10);
 /// Writes of this size and up have their usual time measured apart from other requests', since they take longer.
 const LARGE_BYTES: usize = 1 << 20;
+/// How often a request is made, while its answers begin and do not end.
+const MOST_ANSWERS: usize = 2;
 const CLIENT_DEFAULTS: [(ClientConfigKey, &str); 2] =
     [(ClientConfigKey::ConnectTimeout, "3s"), (ClientConfigKey::Timeout, "120s")];
 
@@ -45,6 +48,11 @@ pub struct Bucket {
     /// Whether the server has been seen to refuse a conditional write.
     honours_conditions: AtomicBool,
 }
+
+/// The cause of an error, if an answer has begun and then fallen silent.
+#[derive(Debug, thiserror::Error)]
+#[error("the server does not answer")]
+struct Stalled;
 
 struct Clients {
     under_prefix: PrefixStore<AmazonS3>,
@@ -107,6 +115,17 @@ impl Bucket {
     /// Waits for the next sign of life from one request, such as more of its answer.
     pub async fn promptly<T>(news: impl Future<Output = T>) -> io::Result<T> {
         Progress::default().watch(news).await.ok_or_else(no_answer)
+    }
+
+    /// Makes a request again if its answer breaks off or stalls. The client itself retries only until an answer has begun.
+    pub async fn insist<T, F: Future<Output = io::Result<T>>>(request: impl Fn() -> F) -> io::Result<T> {
+        for _ in 1..MOST_ANSWERS {
+            match request().await {
+                Err(error) if has_broken_off(&error) => {}
+                outcome => return outcome,
+            }
+        }
+        request().await
     }
 
     /// Writes an object unless its name is taken.
@@ -248,7 +267,8 @@ impl Bucket {
     /// Takes an answer's body, which must just fill the `room`.
     async fn receive(object: GetResult, mut room: &mut [u8]) -> io::Result<()> {
         let mut chunks = object.into_stream();
-        while let Some(chunk) = Self::promptly(chunks.try_next()).await?? {
+        let stalled = |_| io::Error::new(io::ErrorKind::TimedOut, Stalled);
+        while let Some(chunk) = Self::promptly(chunks.try_next()).await.map_err(stalled)?? {
             io::Write::write_all(&mut room, &chunk)?;
         }
         if room.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
@@ -284,7 +304,7 @@ impl Bucket {
                 };
                 Ok(self.clients()?.whole_bucket.list_paginated(Some(&start), options).await?)
             };
-            let page = Self::promptly(self.listings.run(request)).await??;
+            let page = Self::promptly(Self::insist(|| self.listings.run(&request))).await??;
             let paths = paths_in(page.result);
             let found = paths.iter().filter_map(|path| path.as_ref().strip_prefix(&root));
             names.push(found.filter(|name| name.starts_with(prefix)).map(String::from).collect());
@@ -316,6 +336,12 @@ impl Bucket {
         })
         .await
     }
+}
+
+fn has_broken_off(error: &io::Error) -> bool {
+    let first = error.get_ref().map(|it| it as &(dyn std::error::Error + 'static));
+    let causes = || std::iter::successors(first, |&it| it.source());
+    causes().any(|it| it.is::<HttpError>() || it.is::<Stalled>()) && !causes().any(|it| it.is::<RetryError>())
 }
 
 fn no_answer() -> io::Error {

@@ -180,8 +180,10 @@ fn size_and_stamp(file: &File) -> io::Result<(u64, u64)> {
 
 /// The names of the objects under a prefix, from there, up to `most` of them.
 pub(crate) fn list_bucket(bucket: &Bucket, prefix: &Path, most: usize) -> io::Result<Vec<String>> {
-    let mut found = Vec::new();
-    wait(gather(bucket.client()?.list(Some(prefix)).take(most).boxed(), |object| found.push(object)))?;
+    let found = wait(Bucket::insist(|| async {
+        let (objects, mut found) = (bucket.client()?.list(Some(prefix)).take(most).boxed(), Vec::new());
+        gather(objects, |object| found.push(object)).await.map(|()| found)
+    }))?;
     let name = |object: &object_store::ObjectMeta| {
         let parts = Vec::from_iter(object.location.prefix_match(prefix)?);
         let name = Vec::from_iter(parts.iter().map(AsRef::as_ref)).join("/");

@@ -17,7 +17,7 @@ pub struct Shipment {
 impl Shipment {
     /// Reads its index.
     pub fn open(location: &str) -> Result<Self> {
-        let (store, runtime) = (Store::open(location)?, runtime()?);
+        let (store, runtime) = (Store::open(location)?.insisting(), runtime()?);
         let place = store.location();
         let is_absent = !location.contains("://") && !std::path::Path::new(location).is_dir();
         let index = if is_absent { None } else { runtime.block_on(store.get(INDEX))? };

@@ -109,6 +109,7 @@ impl Backup {
     }
 
     async fn open_stems(store: &Store, only: Option<&str>, damaged: Damaged) -> Result<Self> {
+        let store = &store.insisting();
         let (source, identity) = match store.shown().await? {
             Shown::Sound(identity) => (store.expecting(Some(identity)), identity),
             Shown::Unfinished(Some(identity)) => (store.assuming(identity), identity),

@@ -34,7 +34,7 @@ impl Store {
     pub async fn as_shown(&self) -> Result<Self> {
         match self.shown().await? {
             Shown::Unfinished(_) => Err(self.away(identity::NOT_PUT_BACK)),
-            shown => Ok(self.expecting(shown.whole())),
+            shown => Ok(self.expecting(shown.whole()).insisting()),
         }
     }
 

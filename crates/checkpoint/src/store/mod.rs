@@ -45,6 +45,8 @@ pub struct Store {
     proved_at: Arc<Mutex<Option<Instant>>>,
     write_rate: Option<WriteRate>,
     room: Room,
+    /// Whether a read is made again if its answer stalls.
+    insists: bool,
 }
 
 #[derive(Clone)]
@@ -61,14 +63,24 @@ impl Store {
     ///
     /// A folder is made only by [`Self::identify`].
     pub fn open(location: &str) -> Result<Self> {
-        let public =
-            location.split_once('?').filter(|_| location.contains("://")).map_or(location, |(url, _)| url);
+        let public = location
+            .split_once('?')
+            .filter(|_| location.contains("://") || location.contains("s3:/"))
+            .map_or(location, |(url, _)| url);
         let invalid =
             |reason: String| StoreError::Invalid(format!("bad checkpoint store {public:?}: {reason}"));
         let backend = match location.split_once("://") {
+            Some(("s3", _)) if location.contains('#') => {
+                return Err(invalid("a '#' would end the address. Write %23 for it".into()));
+            }
             Some(("s3", _)) => {
                 let url = Url::parse(location).map_err(|error| invalid(error.to_string()))?;
                 Backend::Bucket(Arc::new(Bucket::new(&url).map_err(invalid)?))
+            }
+            None if location.split('/').any(|folder| folder == "s3:") => {
+                return Err(invalid(
+                    "an address needs both slashes of s3://, of which a Path keeps only one".into(),
+                ));
             }
             Some(("file", _)) | None => {
                 let root = std::path::absolute(location.strip_prefix("file://").unwrap_or(location));
@@ -85,6 +97,7 @@ impl Store {
             proved_at: Arc::default(),
             write_rate: None,
             room: Room::Memory,
+            insists: false,
         })
     }
 
@@ -98,6 +111,19 @@ impl Store {
     #[must_use]
     pub fn spilling(&self, spill: Spill) -> Self {
         Self { room: Room::Disk(spill.into()), ..self.clone() }
+    }
+
+    /// The same store, for a tool. Unlike a node, that has nobody to ask again for a file whose answer has stalled.
+    #[must_use]
+    pub fn insisting(&self) -> Self {
+        Self { insists: true, ..self.clone() }
+    }
+
+    async fn read_from_bucket<T, F: Future<Output = io::Result<T>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> io::Result<T> {
+        if self.insists { Bucket::insist(read).await } else { read().await }
     }
 
     pub(crate) async fn make_root(&self) -> Result<()> {
@@ -156,9 +182,10 @@ impl Store {
                 };
                 self.holding(folder, name, fetch).await
             }
-            Backend::Bucket(bucket) => {
-                bucket.fetch(&path, sizes, &room).await.map(|fetched| (fetched, Ok(())))
-            }
+            Backend::Bucket(bucket) => self
+                .read_from_bucket(|| bucket.fetch(&path, sizes.clone(), &room))
+                .await
+                .map(|fetched| (fetched, Ok(()))),
         };
         let (fetched, proof) = outcome.map_err(|error| self.unavailable(name, error))?;
         Ok((fetched, proof.map_err(|error| self.unavailable(name, error))))

@@ -92,7 +92,7 @@ impl Store {
             Backend::Folder(folder) => {
                 self.holding(folder, name, move |held| held.read_ranges(path.as_ref(), &ranges)).await
             }
-            Backend::Bucket(bucket) => bucket.read_ranges(&path, &ranges).await,
+            Backend::Bucket(bucket) => self.read_from_bucket(|| bucket.read_ranges(&path, &ranges)).await,
         };
         outcome.map_err(|error| self.unavailable(name, error))
     }
