@@ -101,3 +101,8 @@ The other choice was to have the system fail the pin at 30 s. Its shard was then
 
 To compare the judges, we had the client wait 6 s longer and the leader 7 s. Of 600 seeds of `relapses` and `slices` from 1425000000, both failed the same 41.
 The new one is more lenient in this one case, and a second reader accepted it as such.
+
+## Two saves that are made at one instant
+
+In `flaky-stores` 1530065446, at `4fbad071`, a save ended after 39 s. Another session's, made at the same instant, reached the leader first and succeeded after 22 s. The masters then died, and the error came 17 s after that success.
+The judge went by the order of its own list, in which the slower save came first. A save's success now also restarts the clocks of other sessions' saves that were made at the very same instant, on the same conditions.

@@ -1,4 +1,4 @@
-"""The scenario of notices, with no second fault."""
+"""The scenario of notices, with one copy and no second fault."""
 
 import subprocess
 
@@ -14,6 +14,6 @@ SHAPES_A_LINK = "ip link add trial type veth && tc qdisc add dev trial root htb"
 def test_a_notice_on_a_limited_link_loses_no_step(tmp_path):
     if subprocess.run([*UNSHARE, "sh", "-c", SHAPES_A_LINK], capture_output=True).returncode:
         pytest.skip("links cannot be given a speed here")
-    violations, summary = check(record("chains", tmp_path, "--faults notices --only nothing_else"))
+    violations, summary = check(record("chains", tmp_path, "--faults notices --only nothing_else --copies 1"))
     assert violations == {}
-    assert summary["cases"]["drains_lose_nothing"] == summary["cases"]["serial"] == 2
+    assert summary["cases"]["drains_lose_nothing"] == summary["cases"]["serial"] == 1

@@ -31,7 +31,7 @@ class Options:
     s3: bool = option(False, "use SeaweedFS as the store, and so cut no links")
 
     clients: int = option(6, "processes for each workspace of accounts and tickets")
-    copies: int | None = option(None, "accounts and mixed: 1 or 2; storms then move shards too", int)
+    copies: int | None = option(None, "accounts, mixed and notices: 1 or 2; storms then move shards too", int)
     placer: str = option("cost", "for training; flat and nested give rows owners")
     hostile: bool = option(False, "meanwhile, other users attack the cluster in nine ways")
     workspaces: int = option(3, "accounts: each is narrower than the one before")

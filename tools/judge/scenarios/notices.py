@@ -130,7 +130,7 @@ def notices(site: Stage) -> None:
         site.expect("drains_lose_nothing", not lost, f"{job.name}, {kind}: {[it.reason for it in lost]}")
 
     kinds = site.options.only or KINDS
-    for copies in (1, 2):
+    for copies in [site.options.copies] if site.options.copies else (1, 2):
         for kind in site.rng.sample(kinds, len(kinds)):
             job = Job(site, copies)
             job.spread()

@@ -128,17 +128,19 @@ fn stop_clocks(
 
 /// Takes note that the call at this position in the history has just ended.
 pub fn note_end(world: &World, workspace: &Workspace, position: usize) {
-    let history = &mut world.history.borrow_mut()[position..];
-    restart_clocks(history, |ask| needs(workspace, ask), out_of_reach(world, workspace));
+    let history = &mut world.history.borrow_mut();
+    restart_clocks(history, position, |ask| needs(workspace, ask), out_of_reach(world, workspace));
 }
 
-/// Restarts the clocks of the calls that were queued behind the first of `history`, if that has succeeded.
+/// Restarts the clocks of the calls that were queued behind the one at this position, if that has succeeded.
 fn restart_clocks<'a>(
     history: &mut [Call],
+    position: usize,
     needs: impl Fn(&Ask) -> BTreeSet<Need<'a>>,
     out_of_reach: impl Fn(&Call) -> BTreeSet<Need<'a>>,
 ) {
-    let (ended, later) = history.split_first_mut().expect("a call has ended");
+    let (earlier, rest) = history.split_at_mut(position);
+    let (ended, later) = rest.split_first_mut().expect("a call has ended");
     let is_save = matches!(ended.ask, Ask::Save) && ended.reply().is_some();
     if ended.step().is_none() && !is_save {
         return;
@@ -150,7 +152,10 @@ fn restart_clocks<'a>(
         call.session == ended.session
             || is_save && call.workspace == ended.workspace && matches!(call.ask, Ask::Save)
     };
-    for call in later.iter_mut().filter(|call| shares_a_queue(call) && call.ended.is_none()) {
+    // Those that other sessions made at the same instant may have reached the leader after it.
+    let tied = earlier.iter_mut().rev().take_while(|it| it.began == ended.began);
+    let tied = tied.filter(|it| it.session != ended.session);
+    for call in later.iter_mut().chain(tied).filter(|call| shares_a_queue(call) && call.ended.is_none()) {
         let needs = needs(&call.ask);
         // Steps do not queue behind saves.
         let was_behind = !is_save || needs.contains(&Need::Store);
@@ -257,7 +262,7 @@ mod tests {
             let first = call("space", self.session, Ask::Open, ended, Some(self.outcome.clone()));
             let mut history = [first, call("space", 0, Ask::Pin, None, None)];
             let needs = |ask: &Ask| if matches!(ask, Ask::Open) { [X].into() } else { [X, Y].into() };
-            restart_clocks(&mut history, needs, |_| self.out_of_reach.iter().copied().collect());
+            restart_clocks(&mut history, 0, needs, |_| self.out_of_reach.iter().copied().collect());
             check(&history, Duration::from_secs(second)).is_ok()
         }
 
@@ -278,11 +283,22 @@ mod tests {
         let is_restarted = |workspace: &str, ask| {
             let saved = call("space", 0, Ask::Save, Some(Duration::from_secs(20)), Some(Ok(Reply::Done)));
             let mut history = [saved, call(workspace, 1, ask, None, None)];
-            restart_clocks(&mut history, |_| [Need::Store].into(), |_| BTreeSet::new());
+            restart_clocks(&mut history, 0, |_| [Need::Store].into(), |_| BTreeSet::new());
             history[1].backlog_moved.is_some()
         };
         assert!(is_restarted("space", Ask::Save));
         assert!(!is_restarted("space", Ask::Pin) && !is_restarted("other", Ask::Save));
+    }
+
+    #[test]
+    fn a_save_restarts_an_earlier_ones_clock_only_if_another_session_made_that_at_the_same_instant() {
+        for (session, later_by, is_restarted) in [(1, 0, true), (1, 1, false), (0, 0, false)] {
+            let mut saved = call("space", 0, Ask::Save, Some(Duration::from_secs(20)), Some(Ok(Reply::Done)));
+            saved.began += Duration::from_nanos(later_by);
+            let mut history = [call("space", session, Ask::Save, None, None), saved];
+            restart_clocks(&mut history, 1, |_| [Need::Store].into(), |_| BTreeSet::new());
+            assert_eq!(history[0].backlog_moved.is_some(), is_restarted);
+        }
     }
 
     /// The last second at which the third of four calls is in time. The first of them is in another workspace. Each piece of work
