@@ -1,5 +1,7 @@
 """A table keeps its kind and its hash, and a model one source, through warm starts, restores and exports."""
 
+import os
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -311,3 +313,27 @@ def test_the_advice_on_stale_state_helps_after_a_warm_start(nights):
         night(new, sw.optim.Adagrad(), 20, sw.init.warm(old.workspace))
     new.drop("t/adagrad"), new.drop("t/adagrad/resets")
     night(new, sw.optim.Adagrad(), 20, sw.init.warm(old.workspace, new=["t/adagrad"]))
+
+
+def test_a_model_does_not_start_from_two_versions_of_a_file(nights, files):
+    (old, new), path = nights, files / f"{abs(hash(nights[0].workspace))}.safetensors"
+
+    def publish(day):
+        for name in "ab":
+            old.write(sw.Graph().variable(name, 2), day)
+        old.export(path)
+        os.utime(path, (day, day))
+
+    def start(names):
+        g = sw.Graph()
+        model = {it: g.variable(it, 2, init=sw.init.from_file(path)) for it in "ab"}
+        return [it[0] for it in new.compile([model[it] for it in names]).run().value]
+
+    publish(1)
+    assert start("a") == [1]
+    publish(2)
+    for names in "b", "ab":
+        with pytest.raises(sw.GraphError, match="has changed since 'a' began"):
+            start(names)
+    new.drop("a")
+    assert start("b") + start("a") == [2, 2]

@@ -135,3 +135,41 @@ def refuse_mixed(session: Session, built: BuiltStep) -> None:
                 f"it does not belong with {leader!r}, since their source changed between their warm starts. "
                 "Drop both to start them again, or drop it and pass state=False",
             )
+
+
+class FromFiles:
+    """The variables that a compile is about to make from files. A file's version shows only once it has."""
+
+    def __init__(self, session: Session, built: BuiltStep) -> None:
+        self._graph, self._refusal, self._are_unused = built.graph, "", True
+        sources = {name: json.loads(source).get("File") for name, _, source in built.native.imports()}
+        held = {it.name for it in session._catalog()} if any(sources.values()) else set()
+        self._paths = {name: it["path"] for name, it in sources.items() if it and name not in held}
+
+    def refuse_replaced(self, session: Session) -> None:
+        """Refuses weights of another version of their file than the rest, and drops them for a rerun."""
+        # Only the compile's own check comes before any other step could have trained them.
+        are_unused, self._are_unused = self._are_unused, False
+        if self._graph is None or not self._paths:
+            return
+        starts = self._graph._warm_starts
+        began = {it.name: it.provenance for it in session.variables() if it.provenance}
+        older = {
+            (file["path"], began[name]): name
+            for name in began.keys() - self._paths.keys()
+            if name in starts
+            and began[name].workspace is None
+            and (file := starts.source_of(name).get("File"))
+        }
+        for name in sorted(self._paths.keys() & began.keys() - session._notes.drops):
+            path = self._paths[name]
+            others = [it for (its, _), it in older.items() if its == path]
+            if name in starts and others and (path, began[name]) not in older:
+                self._refusal = (
+                    f"{path!r} has changed since {min(others)!r} began from it, so {name!r} would be of "
+                    "another model. Drop the older variables, or remove their init to keep them"
+                )
+        if self._refusal:
+            for name in sorted(self._paths.keys() & began.keys()) if are_unused else ():
+                session._drop(name)
+            raise graph_error("compile", self._refusal)

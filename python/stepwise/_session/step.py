@@ -87,6 +87,7 @@ class Variant:
             data._note_step(built)
         pinned = sources.pinned(session, built)
         kinds.refuse_other_kinds(session, pinned)
+        self._from_files = sources.FromFiles(session, pinned)
         self.handle, self.explanation = session._compile(origins.carry(session, pinned), placer)
         weakref.finalize(self, session._release, self.handle).atexit = False
         session._notes.row_state.update(_row_state(built).intersection(built.declared))
@@ -99,6 +100,7 @@ class Variant:
         """Makes the graph's own checks of the workspace, unless they have passed. No step runs before."""
         if (answer := self.unchecked) is None:
             return
+        self._from_files.refuse_replaced(session)
         for check in () if self.built.graph is None else self.built.graph._compile_checks:
             check(session, self.built, answer)
         sources.refuse_mixed(session, self.built)
