@@ -466,7 +466,8 @@ mod tests {
         let machines = world.nodes(|role| matches!(role, Role::Machine(_)));
         let hosts = parameter_machines(&world);
         let reshard = Ask::Reshard(vec![("table".into(), 2)]);
-        let step = world.history.borrow().iter().find(|it| it.step().is_some()).unwrap().ask.clone();
+        let is_own_step = |it: &&Call| it.workspace == workspace.name && it.step().is_some();
+        let step = world.history.borrow().iter().find(is_own_step).unwrap().ask.clone();
         for (stalled, why) in
             [(&hosts[..], "nor any other parameter task"), (&machines[1..], "it asks for 2 copies")]
         {
