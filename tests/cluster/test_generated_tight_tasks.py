@@ -18,6 +18,7 @@ import signals
 import stepwise as sw
 
 TASK_MIB, MACHINES, WIDTH = 48, 3, 64
+ONCE_FAILED = [33]
 
 
 class Model:
@@ -79,7 +80,9 @@ def disturb(cluster, workspace, draw):
             action()
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("STEPWISE_TIGHT_SEEDS", "3"))))
+@pytest.mark.parametrize(
+    "seed", sorted({*range(int(os.environ.get("STEPWISE_TIGHT_SEEDS", "3"))), *ONCE_FAILED})
+)
 def test_a_step_that_has_run_goes_on_running(seed):
     model, memory = Model(seed), {"parameter_memory": f"{TASK_MIB}MiB", "compute_memory": "128MiB"}
     with sw.local(MACHINES, 1, machines=MACHINES + 1, **memory) as cluster, ThreadPoolExecutor(1) as pool:

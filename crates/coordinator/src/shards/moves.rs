@@ -225,28 +225,46 @@ impl Shards {
     }
 
     /// Takes out of `streams` those for which there is no longer room. Others may have taken it since their ends were chosen.
-    pub(super) fn give_up_moves_without_room(&mut self, cx: &Context, streams: &mut Vec<(ShardId, TaskId)>) {
+    ///
+    /// Rule: a new copy that nobody has asked for leaves room for steps beside all the streams before it, unless its shard `is_doomed`.
+    pub(super) fn give_up_moves_without_room(
+        &mut self,
+        cx: &Context,
+        streams: &mut Vec<(ShardId, TaskId)>,
+        is_doomed: impl Fn(ShardId) -> bool,
+    ) {
         if streams.is_empty() {
             return;
         }
         let asked: BTreeSet<_> =
             self.moves.waiting.iter().flat_map(|waiting| &waiting.shards).chain(&self.moves.shifts).collect();
         let free = |task: Task| (task.id, task.spec.memory_bytes.saturating_sub(task.used_bytes));
-        let cluster = cx.whole_cluster();
-        let [room, room_for_moves] = [cluster.clone(), cx.leaving_room(cluster, self.id, 0)]
-            .map(|cluster| BTreeMap::from_iter(cluster.tasks.into_iter().map(free)));
-        let (mut taken, mut refused) = (BTreeMap::<_, u64>::new(), BTreeSet::new());
+        let (cluster, steps) = (cx.whole_cluster(), cx.tenants.step_rooms.of(self.id));
+        let beside_steps = self.leaving_room(cx, cluster.clone(), &steps);
+        let [room, room_for_moves, room_beside_steps] =
+            [cluster.clone(), cx.leaving_room(cluster, self.id, 0), beside_steps]
+                .map(|cluster| BTreeMap::from_iter(cluster.tasks.into_iter().map(free)));
+        let (mut taken, mut refused) = (BTreeMap::<_, (u64, u64)>::new(), BTreeSet::new());
         streams.retain(|stream @ (shard, task)| {
-            let bytes = cx.metadata(self.id).catalog[&shard.variable].declaration.shard_bytes(shard.index);
-            let room = if asked.contains(stream) { &room_for_moves } else { &room };
+            let entry = &cx.metadata(self.id).catalog[&shard.variable];
             let taken = taken.entry(*task).or_default();
-            if *taken + bytes > room.get(task).copied().unwrap_or(0) {
+            let bytes = taken.0 + entry.declaration.shard_bytes(shard.index);
+            let step_bytes = taken.1 + steps.beside_copy(shard.variable, entry, shard.index);
+            let is_lagging = || cx.state(self.id).lagging.of(*shard).iter().any(|it| it.task == *task);
+            let (needed, room) = if asked.contains(stream) {
+                (bytes, &room_for_moves)
+            } else if is_doomed(*shard) || is_lagging() {
+                (bytes, &room)
+            } else {
+                (bytes + step_bytes, &room_beside_steps)
+            };
+            if needed > room.get(task).copied().unwrap_or(0) {
                 self.moves.destinations.remove(shard);
                 self.moves.standbys.extract_if(*shard..=*shard, |_, to| to == task).for_each(drop);
                 refused.insert(*stream);
                 return false;
             }
-            *taken += bytes;
+            *taken = (bytes, step_bytes);
             true
         });
         for waiting in &mut self.moves.waiting {

@@ -103,7 +103,7 @@ impl Shards {
         streams.truncate(self.streams.room());
         let dangers: BTreeMap<_, _> = streams.iter().map(|&(danger, shard, _)| (shard, danger)).collect();
         let mut streams: Vec<_> = streams.into_iter().map(|(_, shard, task)| (shard, task)).collect();
-        self.give_up_moves_without_room(cx, &mut streams);
+        self.give_up_moves_without_room(cx, &mut streams, |shard| dangers[&shard] == Danger::Doomed);
         streams.into_iter().for_each(|(shard, task)| self.open_stream(cx, shard, task, dangers[&shard]));
         self.level_shards(cx, needs);
     }
@@ -205,7 +205,7 @@ impl Shards {
         placed
     }
 
-    fn leaving_room(&self, cx: &Context, hosts: Cluster, steps: &StepRoom) -> Cluster {
+    pub(super) fn leaving_room(&self, cx: &Context, hosts: Cluster, steps: &StepRoom) -> Cluster {
         let coming =
             self.streams.open.keys().filter_map(|&shard| Some((shard, self.streams.ends(shard)?[1])));
         Sites::new(cx, self.id).leaving_room(hosts, steps, coming)
