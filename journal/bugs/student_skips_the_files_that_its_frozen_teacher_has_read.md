@@ -11,3 +11,5 @@
 **Cost.** Such a head needs one `resume` too.
 
 **Test.** `tests/cluster/test_data_around_compiles.py`.
+
+**What it leaves.** New weights count as a new layer of the source's model, and go on from its record, if the program also compiles a step that trains the source's weights, or if it called `resume` before it declared them.

@@ -95,3 +95,24 @@ def test_a_checkpoint_from_before_a_reshard_can_be_evaluated(session):
     session.reshard("table", 2)
     session.write("table", 0.0)
     assert sw.evaluate(scoring_in(2), batches, [LogLoss()], checkpoint="monday") == before
+
+
+def test_ctrl_c_while_its_fork_is_opened_leaves_no_workspace(monkeypatch):
+    with sw.local(1, 1) as cluster, cluster.session("ranker") as session:
+        step, open_other = scoring(session), session._open_other
+
+        def interrupted(name):
+            monkeypatch.undo()
+            open_other(name).close()
+            raise KeyboardInterrupt
+
+        monkeypatch.setattr(session, "_open_other", interrupted)
+        with pytest.raises(KeyboardInterrupt):
+            sw.evaluate(step, [{"x": [1.0], "labels": [1.0]}], [LogLoss()], checkpoint=session.save())
+        assert [it["name"] for it in session.status()["workspaces"]] == ["ranker"]
+
+
+@pytest.mark.parametrize("examples", [30_000, 80_000, 90_000])
+def test_rounding_takes_no_area_past_one(examples):
+    scores = np.arange(float(examples))
+    assert 1 - 1e-9 < sw.metrics.AUC()({"logits": scores, "labels": scores >= examples / 2}) <= 1

@@ -184,7 +184,14 @@ class _Scoring:
     def run_in_fork(self, wanted: Checkpoint | str | None) -> tuple[Checkpoint, Fetched]:
         """By default it is of a new save."""
         session, name = self._step.session, f"evaluation-{secrets.token_hex(6)}"
-        with self._patiently(lambda: session._open_other(name)) as fork:
+        try:
+            fork = self._patiently(lambda: session._open_other(name))
+        except KeyboardInterrupt:
+            # The workspace may have been made all the same.
+            with contextlib.suppress(Error), session._open_other(name) as made:
+                made.drop_workspace()
+            raise
+        with fork:
             try:
                 checkpoint = self._patiently(lambda: self._fill(fork, wanted), fork)
                 self._patiently(lambda: self._check_columns(fork), fork)

@@ -144,7 +144,7 @@ class AUC(Measure):
         before = np.cumsum(shares) - shares
         below = before - before[np.flatnonzero(np.r_[True, groups[1:] != groups[:-1]])][groups] + shares / 2
         areas = np.bincount(groups, positives * below) / np.bincount(groups, positives)
-        return np.where(all_negatives > 0, areas, np.nan)
+        return np.where(all_negatives > 0, areas.clip(0, 1), np.nan)
 
     def _reported(self, keys: np.ndarray, values: np.ndarray, examples: Examples) -> Value:
         if not self._average:
