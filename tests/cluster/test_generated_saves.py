@@ -36,17 +36,18 @@ class Line(Gate):
 
 
 class Story:
-    """The model has each variable's values and number of shards. Every first value is zero."""
+    """The model has each variable's values and shards. A first value is zero, or what a growth made."""
 
     def __init__(self, cluster, line, sessions, folder, seed):
         self.cluster, self.line, self.sessions, self.folder = cluster, line, sessions, folder
         self.random, self.numbers = random.Random(seed), itertools.count(1)
         self.model, self.confirmed, self.names, self.grown = {}, {}, {}, set()
+        self.firsts, self.saved_firsts = {}, {}
 
     def create(self, session):
         name = f"v{next(self.numbers)}"
         session.read(sw.Graph().variable(name, (4,), "int64", shards=1))
-        self.model[name] = [0] * 4, 1
+        self.model[name], self.firsts[name] = ([0] * 4, 1), [0] * 4
 
     def write(self, session):
         values, shards = self.model[name := self.random.choice(list(self.model))]
@@ -67,6 +68,7 @@ class Story:
         session.grow(name := self.random.choice(list(self.model)), 2, reserve=0)
         self.grown.add(name)
         self.model[name] = self.model[name][0] * 2, self.shards(session)[name]
+        self.firsts[name] = self.model[name][0]
 
     def shards(self, session):
         return {it.name: it.shards for it in session.variables()}
@@ -76,7 +78,8 @@ class Story:
             loss = session.restore(checkpoint)
             for other in self.sessions:
                 other.acknowledge(loss)
-            blank = {name: ([0] * len(values), 0) for name, (values, _) in self.model.items()}
+            self.firsts |= self.saved_firsts[checkpoint]
+            blank = {name: (self.firsts[name], 0) for name in self.model}
             # To undo a growth is to undo a drop, which frees a name that the checkpoint lacks.
             blank = {name: blank[name] for name in blank if name not in self.grown & {*loss.undone_drops}}
             shards = self.shards(session)
@@ -121,6 +124,7 @@ class Story:
         if fault and isinstance(saved.exception(), sw.OutcomeUnknown):
             return
         found = self.confirmed[saved.result().id] = self.load(saved.result().id)
+        self.saved_firsts[saved.result().id] = {it: self.firsts[it] for it in found}
         may_take_in_the_write = fault and name is None and change == self.write
         assert found == before or (may_take_in_the_write and found == self.model)
         self.names |= {name: before} if name else {}
