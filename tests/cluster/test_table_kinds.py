@@ -337,3 +337,21 @@ def test_a_model_does_not_start_from_two_versions_of_a_file(nights, files):
             start(names)
     new.drop("a")
     assert start("b") + start("a") == [2, 2]
+
+
+@pytest.mark.parametrize("is_keyed", [False, True])
+def test_a_table_with_only_the_packages_state_grows_by_name_whatever_it_has_been_through(nights, is_keyed):
+    def train(session, rows, init=None):
+        g = sw.Graph(init=init)
+        table = sw.nn.KeyedEmbedding(g, "t", rows, 2) if is_keyed else g.variable("t", (rows, 2))
+        loss = table[g.input("ids", 8, "int64")].sum()
+        session.compile(updates=sw.optim.Adam().minimize(loss, delay=2)).run(IDS)
+
+    old, new = nights
+    train(old, 16)
+    old.grow("t", 2), old.reshard("t", 2), old.grow("t", 2), old.reshard("t", 1)
+    old.save(keep="64")
+    old.grow("t", 2), old.restore("64"), old.grow("t", 2)
+    train(new, 128, sw.init.warm(old.workspace))
+    new.grow("t", 2), new.grow("t", 2)
+    train(new, 512)

@@ -196,7 +196,9 @@ class VariableInfo:
     """What a warm start copied it from, if that is recorded."""
     _replaces_saved: bool = field(default=False, compare=False, repr=False)
     _id: int | None = field(default=None, compare=False, repr=False)
-    _role: str = field(default="Unknown", compare=False, repr=False)
+    _role: Literal["Weight", "State", "Sparse", "Unknown"] = field(
+        default="Unknown", compare=False, repr=False
+    )
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:

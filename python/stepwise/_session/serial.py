@@ -431,7 +431,7 @@ class SerialSession(Session):
             graph, grown, arrays = Graph(), self._open.copy(), {}
             for info in wanted.variables:
                 shape, shards = wanted.shape(info), wanted.shards(info)
-                graph.variable(info.name, shape, info.dtype, from_checkpoint(""), shards)
+                graph.variable(info.name, shape, info.dtype, from_checkpoint(""), shards)._used_as(info._role)
                 arrays[info.name] = wanted.repeat(grown.read(info.name, None))
                 grown.drop_variable(info.name)
             grown.declare(build_step(list(graph.variables.values())).native.with_values(dict(arrays)))
