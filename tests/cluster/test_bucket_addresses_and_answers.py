@@ -81,3 +81,11 @@ def test_one_answer_that_breaks_off_or_stalls_fails_no_tool(tmp_path):
             assert only_value(sw.serving.load(url("out"))["t"]) == 1
         with striking(bucket, b"data_offsets", stalls=True) as url:
             assert "is whole" in stepwise("store", "check", url("store"))
+
+
+def test_the_endpoint_in_an_address_outranks_the_environments(tmp_path, monkeypatch):
+    save_alone(tmp_path, "w", a=1)
+    with ScriptedBucket() as named, ScriptedBucket() as other:
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{other.server_port}")
+        stepwise("export", "w", named.url("out"), "--store", tmp_path)
+        assert named.objects and not other.objects

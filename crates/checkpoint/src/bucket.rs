@@ -73,11 +73,17 @@ impl Bucket {
             settings = settings.with_config(AmazonS3ConfigKey::Client(key), value);
         }
         for (key, value) in url.query_pairs() {
-            settings =
-                settings.with_config(key.parse().map_err(|_| format!("unknown setting {key:?}"))?, value);
+            let key = key.parse().map_err(|_| format!("unknown setting {key:?}"))?;
+            // The setting for S3 alone outranks the general one, and may have come from the environment.
+            let key = if key == AmazonS3ConfigKey::Endpoint { AmazonS3ConfigKey::S3Endpoint } else { key };
+            settings = settings.with_config(key, value);
         }
-        let plain = |key| settings.get_config_value(&key).is_some_and(|url| url.starts_with("http://"));
-        if plain(AmazonS3ConfigKey::Endpoint) || plain(AmazonS3ConfigKey::S3Endpoint) {
+        let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+        if endpoints
+            .iter()
+            .find_map(|key| settings.get_config_value(key))
+            .is_some_and(|url| url.starts_with("http://"))
+        {
             settings = settings.with_allow_http(true);
         } else if !url.query_pairs().any(|(key, _)| {
             key.parse().is_ok_and(|key: AmazonS3ConfigKey| key == AmazonS3ConfigKey::UnsignedPayload)
