@@ -2,6 +2,8 @@
 
 import itertools
 
+import pytest
+from scripted_bucket import ScriptedBucket
 from store_commands import only_value, outcome, save, save_alone, settled, start, stepwise
 from waiting import eventually
 
@@ -49,3 +51,20 @@ def test_a_lost_store_is_filled_again_though_a_waiting_save_has_written_to_it(tm
         settled(session, lambda: save(session, 2))
     with sw.local(1, 1, store=store) as cluster, cluster.session("w") as session:
         assert only_value(session.read("t")) == 2
+
+
+def test_a_store_with_no_room_for_the_history_fails_only_the_full_save():
+    def is_history(request):
+        return request.method == "PUT" and "/history/" in request.key
+
+    with ScriptedBucket() as bucket, sw.local(1, 1, store=bucket.url("store")) as cluster:
+        save(session := cluster.session("w"), 1, "old")
+        save(session, 2)
+        bucket.script = lambda request: (403, b"", {}) if is_history(request) else bucket.perform(request)
+        with pytest.raises(sw.SaveUnfinished):
+            session.save(full=True)
+        session.release("old")
+        cluster.session("w", "another run").write("t", 3)
+        bucket.script, old = bucket.perform, {key for key in bucket.under("") if "/history/" in key}
+        session.save(full=True)
+        eventually(lambda: not old & bucket.under("").keys())

@@ -8,7 +8,7 @@
 //! - `garbage` is the only code that deletes.
 //! - `reconcile` finds out what the store really holds, since the log is never trusted for that. Its audit compares the manifests with the log,
 //!   and its inspections compare each manifest with its workspace's files.
-//! - The `publisher` writes each workspace's manifests, and `allowances` the cluster's.
+//! - The `publisher` writes each workspace's manifests, and `allowances` the cluster's. For a full save, `renewal` replaces the history.
 //! - `recover` starts each term: it claims a token, and takes in what only the store has.
 //!
 //! [`ClusterDurability`] and [`WorkspaceDurability`] own that state. Both use the [`Fence`] and the [`Gate`], and saves
@@ -22,6 +22,7 @@ mod garbage;
 mod publisher;
 mod reconcile;
 mod recover;
+mod renewal;
 mod replies;
 mod workspace;
 

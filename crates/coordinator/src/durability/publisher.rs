@@ -15,6 +15,7 @@ use stepwise_protocol::{StepNumber, WorkspaceId};
 use super::fence::FencedWrite;
 use super::garbage::collector::{Collector, Unrecorded};
 use super::reconcile::inspection::{Candidate, Inspector, Republish};
+use super::renewal::{Renewal, Successor};
 use super::replies::gate::{self, Awaited};
 use super::{Progress, STORE_RETRY, StoreResult};
 use crate::context::Context;
@@ -46,6 +47,7 @@ pub(super) struct Publisher {
     /// Whether one has been written since the last manifest was begun. A second must not put the next off.
     has_indexed: bool,
     writing: Option<Writing>,
+    renewal: Option<Renewal>,
     /// Those of the last manifest of this term that has counted.
     checkpoints: Vec<Checkpoint>,
     inspector: Inspector,
@@ -68,6 +70,7 @@ enum Writing {
         /// Whether the file is large enough for its write to count as work.
         is_long: bool,
     },
+    Successor(Successor),
     Index(StoreCallId, Serial, Vec<PartList>),
     Manifest {
         write: FencedWrite,
@@ -88,6 +91,7 @@ impl Publisher {
             indexes: Indexes::default(),
             has_indexed: false,
             writing,
+            renewal: None,
             checkpoints: Vec::new(),
             inspector: Inspector::new(id),
             begun_at,
@@ -152,7 +156,10 @@ impl Publisher {
             self.forget_indexes();
         } else if let Some(intact) = cx.metadata(self.id).history_paths().iter().position(|it| it == path) {
             tracing::warn!(path, "a file of history is missing or damaged, and will be written again");
-            self.forget_history(cx, intact);
+            self.writing.take_if(|writing| matches!(writing, Writing::History { .. }));
+            cx.edit(self.id, Edit::Unarchived(intact));
+            self.has_changed = true;
+            self.collector.note_old_records();
         }
     }
 
@@ -161,28 +168,47 @@ impl Publisher {
         self.collector.note_old_records();
     }
 
-    fn forget_history(&mut self, cx: &mut Context, kept: usize) {
-        self.writing.take_if(|writing| matches!(writing, Writing::History { .. }));
-        cx.edit(self.id, Edit::Unarchived(kept));
-        self.has_changed = true;
-        self.collector.note_old_records();
+    /// Writes the next file of history that a full save needs afresh. While the save is unfinished, a manifest that `is_due` goes first.
+    fn renew(&mut self, cx: &mut Context, is_due: bool) -> Option<Writing> {
+        let renewal = self.renewal.as_ref()?;
+        if cx.state(self.id).saving.full_since().is_some() {
+            let is_free = !is_due && !renewal.has_failed;
+            return is_free.then(|| renewal.write_next(cx, self.id))?.map(Writing::Successor);
+        }
+        if cx.gate.unanswered_checkpoints(self.id).next().is_some() {
+            if let Some(successor) = renewal.write_next(cx, self.id) {
+                return Some(Writing::Successor(successor));
+            }
+            if self.indexes.serials().first().is_some_and(|&oldest| oldest <= renewal.since) {
+                self.forget_indexes();
+            }
+        }
+        self.renewal = None;
+        None
     }
 
-    /// Rule: a full save needs no file that is older than it, so the history and the indexes are written again beside its parts.
-    fn follow_full_save(&mut self, cx: &mut Context) {
-        let Some(since) = cx.state(self.id).saving.full_since() else { return };
-        if cx.metadata(self.id).archives.first().is_some_and(|oldest| oldest.serial <= since) {
-            self.forget_history(cx, 0);
-        }
-        if self.indexes.serials().first().is_some_and(|&oldest| oldest <= since) {
-            self.forget_indexes();
+    fn note_successor(&mut self, cx: &mut Context, successor: Successor, is_written: bool) {
+        self.collector.note_old_records();
+        if is_written {
+            successor.put_in_place(cx, self.id);
+            (self.has_changed, self.answered_at) = (true, Some(cx.now));
+            cx.gate.note_history_moved(self.id, cx.now);
+        } else if cx.state(self.id).saving.full_since().is_some() {
+            self.renewal.iter_mut().for_each(|renewal| renewal.has_failed = true);
+        } else {
+            self.renewal = None;
+            gate::store::give_up_on_saves(cx, self.id);
         }
     }
 
     /// Begins the next write, if a manifest is due or `is_wanted` at once.
     pub fn advance(&mut self, cx: &mut Context, is_wanted: bool, unrecorded: impl FnOnce() -> Unrecorded) {
         self.inspector.advance(cx);
-        self.follow_full_save(cx);
+        if let Some(since) = cx.state(self.id).saving.full_since()
+            && self.renewal.as_ref().is_none_or(|it| it.since != since)
+        {
+            self.renewal = Some(Renewal { since, has_failed: false });
+        }
         if matches!(self.writing, Some(Writing::History { is_long: true, .. })) {
             // A file that is tried again shows nothing until it has been written.
             self.long_history_at = self.answered_at.and(Some(cx.now));
@@ -192,7 +218,10 @@ impl Publisher {
         if cx.fence.token().is_none() || self.writing.is_some() || cx.now < self.retry_at {
             return;
         }
-        if is_wanted || self.is_due(cx) {
+        let is_due = is_wanted || self.is_due(cx);
+        if let Some(writing) = self.renew(cx, is_due) {
+            self.writing = Some(writing);
+        } else if is_due {
             let history = self.write_history(cx, cx.metadata(self.id).last_named_step());
             self.writing = Some(
                 history
@@ -215,6 +244,10 @@ impl Publisher {
         {
             self.has_changed = true;
             missing_records.iter().for_each(|path| self.rewrite_record(cx, path));
+        }
+        let is_answered = |it: &mut Writing| matches!(it, Writing::Successor(it) if it.call == call);
+        if let Some(Writing::Successor(successor)) = self.writing.take_if(is_answered) {
+            return self.note_successor(cx, successor, answer.is_ok());
         }
         let progress = match &mut self.writing {
             // Nobody else can have this name, so if it was taken, it was by the store client's own retry.

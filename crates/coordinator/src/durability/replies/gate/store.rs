@@ -46,6 +46,11 @@ pub(in crate::durability) fn give_up_on_write(cx: &mut Context, id: WorkspaceId)
     }
 }
 
+/// Refuses the saves that wait for a workspace's manifest, and nobody else.
+pub(in crate::durability) fn give_up_on_saves(cx: &mut Context, id: WorkspaceId) {
+    refuse(cx, &Awaited::Workspace(id), |held| matches!(held.reply, Reply::Saved(_)));
+}
+
 fn refuse(cx: &mut Context, awaited: &Awaited, is_chosen: impl Fn(&Unstored) -> bool) {
     for Unstored { caller, reply, .. } in cx.gate.take(awaited, is_chosen) {
         match reply {
