@@ -7,11 +7,9 @@ Unlike a backup that is copied, one that is moved has no other copy, so the work
 
 **Cause.** Each deletion opens the folder that is then in the store's place, and looks only at `identity`. A backup has the same.
 
-**Fix.** The driver remembers the folder, by device and inode, in which it last created a manifest or a fence, and deletes in no other. A manifest is written only to a store that has the one before it.
-So a whole store that has been moved or mounted again is swept from its next manifest on, and a backup is not.
+**Fix.** The driver remembers the folder that it writes to, by device and inode, and the last manifest or fence that it created there. It deletes in another folder only if that has this record too.
+So a whole store that has been moved or mounted again is swept, and a backup is not. At first any new manifest made a folder trusted, [which was too little](neighbours_save_lets_deletions_go_on_in_a_moved_backup.md).
 
-**Cost.** After such a move, deletions fail until the cluster next writes a manifest.
-
-**What is left.** A manifest that has passed its look can still land in the backup, in the moment of the swap. Files that are copied over the store's own, and buckets, gain nothing.
+**What is left.** Files that are copied over the store's own, and buckets, gain nothing.
 
 **Test.** `test_a_backup_that_is_moved_into_place_loses_nothing_to_a_drop_that_is_under_way`, in `tests/cluster/test_moved_stores.py`.

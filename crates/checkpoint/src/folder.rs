@@ -31,8 +31,8 @@ pub(crate) struct Folder {
     disk: Disk,
     /// The name of a part whose folders have all been synced.
     anchor: Mutex<Option<PathBuf>>,
-    /// The device and the inode of the folder in which it last created a manifest or a fence.
-    published_in: Mutex<Option<(u64, u64)>>,
+    /// The device and the inode of the folder that has all its records, and the last manifest or fence that it created there.
+    last_record: Mutex<Option<((u64, u64), String)>>,
 }
 
 /// The folder that was in the store's place when an operation began.
@@ -47,8 +47,8 @@ pub(crate) struct Held<'a> {
 
 impl Folder {
     pub fn new(root: PathBuf) -> Self {
-        let (watchdog, disk, anchor, published_in) = Default::default();
-        Self { root, watchdog, disk, anchor, published_in }
+        let (watchdog, disk, anchor, last_record) = Default::default();
+        Self { root, watchdog, disk, anchor, last_record }
     }
 
     pub fn make_root(&self) -> io::Result<()> {
@@ -107,10 +107,21 @@ impl Held<'_> {
             Err(error) => return Err(error),
         };
         self.sync_folders(Path::new(name), mode)?;
-        if matches!(mode, Mode::IfAbsent) && [MANIFESTS, FENCES].iter().any(|it| name.starts_with(it)) {
-            *self.folder.published_in.lock().unwrap_or_else(PoisonError::into_inner) = Some(self.inode()?);
+        // A leader creates a fence only in a store that it has found not to have gone back.
+        if matches!(mode, Mode::IfAbsent)
+            && (name.starts_with(FENCES) || name.starts_with(MANIFESTS) && self.has_last_record()?)
+        {
+            *self.folder.last_record.lock().unwrap_or_else(PoisonError::into_inner) =
+                Some((self.inode()?, name.into()));
         }
         Ok(outcome)
+    }
+
+    /// Whether it is the folder that has been written to, or a copy of that which is no older.
+    fn has_last_record(&self) -> io::Result<bool> {
+        let last = self.folder.last_record.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let Some((inode, name)) = last else { return Ok(true) };
+        Ok(inode == self.inode()? || self.root.join(name).try_exists()?)
     }
 
     fn inode(&self) -> io::Result<(u64, u64)> {
@@ -289,13 +300,11 @@ impl Held<'_> {
     /// Durable, so that a manifest cannot come back after its parts are gone.
     ///
     /// Rule: a file is garbage only beside the record that has made it so. A backup that is moved into the store's place shows the same
-    /// identity, and may be the only one. So nothing is deleted there until a manifest or a fence has been created there too.
+    /// identity, and may be the only one. So nothing is deleted in a folder that lacks the last record.
     pub fn delete(&self, name: &str) -> io::Result<()> {
         self.require_identity()?;
-        let published_in = *self.folder.published_in.lock().unwrap_or_else(PoisonError::into_inner);
-        if published_in.is_some() && published_in != Some(self.inode()?) {
-            let why =
-                "another folder has taken its place, and nothing is deleted there before its next manifest";
+        if !self.has_last_record()? {
+            let why = "another folder has taken its place, and lacks the last record that was written there";
             return Err(io::Error::other(Away::OtherStore(why.into())));
         }
         let path = self.root.join(name);

@@ -66,16 +66,21 @@ pub(in crate::durability) fn find_gaps(ledger: &Ledger, expected: &Expected, pat
     let newest: BTreeMap<_, _> = names.iter().map(|name| (name.stem.as_str(), name)).collect();
     let is_lacking = |stem: &str| newest.get(stem).map(|name| &name.serial) < expected.manifests.get(stem);
     let marks = Marks::among(paths);
-    let is_revived = |(folder, tombstone): &&(String, Serial)| {
+    let is_undone = |(folder, tombstone): &&(String, Serial)| {
         let stem = stem_of_folder(folder);
         ledger.past_drops.tombstone_of(folder) == Some(*tombstone)
             && newest.get(stem).is_some_and(|name| {
                 !name.is_tombstone && name.serial < *tombstone && !marks.is_new_copy(name)
             })
             && ledger.unrecovered().all(|other| other != stem)
-            && ledger.folders().all(|other| stem_of_folder(other) != stem)
     };
-    let revived: Vec<_> = expected.drops.iter().filter(is_revived).collect();
+    let undone = expected.drops.iter().filter(is_undone);
+    let is_unused =
+        |folder: &str| ledger.folders().all(|other| stem_of_folder(other) != stem_of_folder(folder));
+    let revived: Vec<_> = undone.clone().filter(|(folder, _)| is_unused(folder)).collect();
+    // A drop whose files are still being deleted goes on only in a store that has its tombstone.
+    let unfinished =
+        undone.filter(|(folder, tombstone)| ledger.dropped.get(folder) == Some(&Some(*tombstone)));
 
     // A range tombstone takes the place of what drops have left, even of drops that the log does not know.
     let compacted = newest.get(RANGE_TOMBSTONES).map(|name| name.serial);
@@ -85,7 +90,8 @@ pub(in crate::durability) fn find_gaps(ledger: &Ledger, expected: &Expected, pat
     let stems = stems.chain(ledger.damaged_allowances.is_none().then_some(ALLOWANCES));
     let lacking = stems.filter(|stem| is_lacking(stem)).map(|stem| (stem, expected.manifests[stem], false));
     let lacks_manifest = ledger.workspaces.values().any(|it| is_lacking(stem_of_folder(&it.metadata.folder)));
-    let undone = revived.iter().filter(|(_, tombstone)| compacted < Some(*tombstone));
+    let undone =
+        revived.iter().copied().chain(unfinished).filter(|(_, tombstone)| compacted < Some(*tombstone));
     let undone = undone.map(|(folder, tombstone)| (stem_of_folder(folder), *tombstone, true));
     let lost = lacking.chain(undone).find(|&(_, serial, _)| ledger.lives.must_have(serial));
     let is_untaken = |name: &ManifestName| {
