@@ -18,11 +18,16 @@ None but the last was built.
 
 ## The rule
 
-- The command takes that number just before it writes the manifest. Afterwards it lists the fences, and writes again if a term has begun. So every later leader lists the copy, and a later range tombstone that does not spare it tells of a drop.
-- The leader lists the stem after a tombstone, or a workspace's first manifest of this life, has landed. If a copy outranks that, it confirms nothing and hands over, and the next leader takes the copy in.
-- The command lists the stem after its own write, and takes that back if it outranks another's. So of the two, at least one sees the other.
-- A copy that has landed beside a manifest which had counted is a late write. The next leader keeps its own workspace.
+- The command writes a mark with that number, looks for a leader's manifest, and then writes its own. Afterwards it lists the fences, and begins again if a term has begun. So every later leader lists the copy, and their range tombstones can drop it.
+- The leader lists the stem after a tombstone, or a workspace's first manifest of this life, has landed. If a higher mark is there, it confirms nothing and hands over. The next leader takes the copy in, or outranks it if its manifest has not come.
+- So of the two, at least one sees the other, and nothing that has counted is ever outranked.
+
+## What we got wrong
+
+- At first the leader looked for the copy's manifest, and not its mark. A killed command's manifest then [outranked confirmed saves](bugs/late_manifest_of_a_killed_copy_outranks_confirmed_saves.md). We had taken that to fail only later saves.
+- Masters of `dd8ab6c7` [took the number for a sign of an old log](bugs/new_copy_makes_released_masters_give_up_their_log.md). The command now uses it only under a fence in format 8.
+  To keep the low number and rank a marked manifest higher would have changed every reader of a listing.
 
 ## What it costs
 
-One more listing for each drop and each new workspace, beside a read that was there already. If a command dies after it has lost such a race and before it takes its manifest back, that workspace's saves fail until the next leader.
+One more listing for each drop and each new workspace, beside a read that was there already, and a change of leader when the two do race.

@@ -4,7 +4,9 @@ import itertools
 import os
 import shutil
 import signal
+import tarfile
 import threading
+from pathlib import Path
 
 import pytest
 from scripted_bucket import ScriptedBucket
@@ -111,3 +113,45 @@ def test_a_drop_that_met_a_lost_store_spares_a_later_copy(tmp_path):
     stepwise("store", "copy", "w", "--from", source, "--store", store)
     with sw.local(1, 1, store=store, data=data) as cluster, cluster.session("w") as session:
         assert only_value(session.read("t")) == 7
+
+
+def test_the_late_manifest_of_a_killed_copy_outranks_no_save(tmp_path):
+    save_alone(source := tmp_path / "source", "w", a=7)
+    with ScriptedBucket() as bucket, sw.local(1, 1, store=bucket.url("store", "node")) as cluster:
+        cluster.session("neighbour")
+        held, may_go, late = {}, threading.Event(), []
+
+        def hold_manifests(request):
+            if request.method == "PUT" and "manifests/w-" in request.key and request.body:
+                held[request.client] = request
+                may_go.wait()
+                if request.client == "operator":
+                    late.append(request)
+                    return 403, b"", {}
+            return bucket.perform(request)
+
+        bucket.script = hold_manifests
+        opening = in_background(cluster.session, "w")
+        eventually(lambda: held)
+        with start(
+            "store", "copy", "w", "--from", source, "--store", bucket.url("store", "operator")
+        ) as copy:
+            eventually(lambda: "operator" in held)
+            copy.kill()
+        may_go.set()
+        session = cluster.session("w") if opening.exception() else opening.result()
+        save(session, 100)
+        bucket.perform(eventually(lambda: late)[0])
+        sw.serving.export(bucket.url("store"), "w", tmp_path / "export")
+        assert only_value(sw.serving.load(tmp_path / "export")["t"]) == 100
+
+
+def test_a_copy_is_not_ahead_of_the_log_of_an_earlier_release(tmp_path):
+    """Its masters know no marks, and would give their log up."""
+    source, store = tmp_path / "source", tmp_path / "store"
+    save_alone(source, "w", a=7)
+    with tarfile.open(Path(__file__).with_name("old_stores") / "format-4.tar.gz") as archive:
+        archive.extractall(store, filter="data")
+    stepwise("store", "copy", "w", "--from", source, "--store", store)
+    (mark,) = folders.files(store, "manifests/w-*/*.copying")
+    assert int(mark.name.split("-")[1][:10]) < 100

@@ -3,7 +3,7 @@
 //! A mark comes first and the manifest last, and no file is replaced. The mark stays until a cluster has taken the workspace in.
 
 use stepwise_ledger::format;
-use stepwise_ledger::manifest::{self, FENCES, ManifestName, Serial};
+use stepwise_ledger::manifest::{self, FENCES, ManifestName, RANGE_TOMBSTONES, Serial};
 use stepwise_ledger::workspace::Metadata;
 
 use super::{Backup, Copied, Findings, admission};
@@ -35,22 +35,23 @@ impl Backup {
         }
         // Rule: a copy that is refused leaves nothing. What it had written could not be deleted safely, since another may be running.
         self.require(&self.check().await?, true)?;
-        add_file(&target, &name_of_copy(&target, newest).await?.copy_mark(), Vec::new()).await?;
+        let name = name_of_copy(&target, newest).await?;
+        add_file(&target, &name.copy_mark(), Vec::new()).await?;
         let findings = self.copy_files(Some(&target), &mut Copied::new()).await?;
         self.require(&findings, true)?;
         metadata.note_read_from_backup();
-        if publish(&target, newest, metadata).await? { Ok(findings) } else { refuse(OVERTAKEN) }
+        if publish(&target, name, metadata).await? { Ok(findings) } else { refuse(OVERTAKEN) }
     }
 }
 
-/// Writes the manifest, and says whether the store then has the copy under its name.
+/// Writes the manifest whose name has been `marked`, and says whether the store then has the copy.
 ///
-/// Rule: a copy counts once its manifest has landed within the term whose last serial number it has. It then outranks all that is on its
-/// way from that term, and every later leader lists it. So a later range tombstone that does not spare it tells of its drop.
-async fn publish(store: &Store, source: &ManifestName, mut metadata: Metadata) -> Result<bool> {
+/// Rule: a copy counts once its manifest has landed within the term that it is named for. Every later leader then lists it, so a range
+/// tombstone of theirs that does not spare it tells of its drop. Its mark is written before the look for a leader's manifest.
+async fn publish(store: &Store, mut marked: ManifestName, mut metadata: Metadata) -> Result<bool> {
     let mut written = Vec::new();
     loop {
-        let name = name_of_copy(store, source).await?;
+        let name = name_of_copy(store, &marked).await?;
         let others = names_of(store, &name.stem).await?.into_iter().filter(|it| !written.contains(it));
         if let Some(other) = others.max() {
             // A command that was held up must not outrank what has been saved meanwhile.
@@ -60,8 +61,12 @@ async fn publish(store: &Store, source: &ManifestName, mut metadata: Metadata) -
         if written.contains(&name) {
             return Ok(true);
         }
+        if name != marked {
+            add_file(store, &name.copy_mark(), Vec::new()).await?;
+            marked = name;
+            continue;
+        }
         metadata.serial = name.serial;
-        add_file(store, &name.copy_mark(), Vec::new()).await?;
         add_file(store, &name.path(), format::encode_manifest(&metadata, metadata.committed)).await?;
         written.push(name);
     }
@@ -89,9 +94,20 @@ async fn names_of(store: &Store, stem: &str) -> Result<Vec<ManifestName>> {
     Ok(paths.iter().filter_map(|path| ManifestName::parse(path)).collect())
 }
 
-/// It has the last serial number of the store's present term, unless the source's is higher.
+/// It has the last serial number of the store's present term, unless the source's is higher. So it outranks all that is on its way.
 async fn name_of_copy(store: &Store, source: &ManifestName) -> Result<ManifestName> {
     let fences = store.list(FENCES).await?;
     let token = fences.iter().filter_map(|path| manifest::fence_token(path)).max().unwrap_or_default();
-    Ok(ManifestName { serial: source.serial.max(Serial { token, count: LAST_COUNT }), ..source.clone() })
+    let serial =
+        match store.get(&manifest::fence_path(token)).await?.is_some_and(|it| format::is_upgraded_fence(&it))
+        {
+            true => Serial { token, count: LAST_COUNT },
+            // Masters of an earlier release would take their log for old if it had not reached the number.
+            false => names_of(store, RANGE_TOMBSTONES)
+                .await?
+                .iter()
+                .map(|it| it.serial)
+                .fold(Serial { token, count: 0 }, Ord::max),
+        };
+    Ok(ManifestName { serial: source.serial.max(serial), ..source.clone() })
 }

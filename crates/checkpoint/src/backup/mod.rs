@@ -85,7 +85,7 @@ impl Store {
         Ok(later.map(|later| {
             format!(
                 "{place} names a life that has been replaced, and a cluster has written in the later one. If that file was not \
-                 copied afresh, write '{later}' there"
+                 copied afresh, write '{later}' there. If the older life is the one to keep, put the store back onto itself"
             )
         }))
     }
@@ -223,7 +223,7 @@ impl Backup {
                 {
                     self.manifests.push((older.clone(), bytes));
                 }
-                // One that is alone works by its name, and no leader needs what it holds.
+                // One that is alone drops its workspace by its name, and a leader can do without what it holds.
                 format::decode_tombstone(&bytes).err().filter(|_| names.len() > 1)
             }
             _ => return self.choose_for_workspace(names, bytes, range_tombstone).await,
@@ -246,8 +246,9 @@ impl Backup {
             let Some(bytes) = bytes else { return Ok(()) };
             let (Decoded { metadata, lack }, indexes) = match manifests::decode(&self.source, &bytes).await? {
                 Ok((it, _))
-                    if range_tombstone
-                        .is_some_and(|range| range.drops(&it.metadata.folder, newest.serial)) =>
+                    if range_tombstone.is_some_and(|range| {
+                        range.drops_manifest(&it.metadata.folder, newest, &self.marks)
+                    }) =>
                 {
                     self.leave_out_files_of(newest);
                     return Ok(());

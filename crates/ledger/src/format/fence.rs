@@ -29,6 +29,21 @@ struct StoredTenure {
 
 /// The object by which the leader at this address claims the last token of a lineage, or an earlier one on its way there.
 pub fn encode_fence(leader: &str, term: Term, lineage: &Lineage) -> Vec<u8> {
+    encode_fence_in(if leader.contains(',') { VERSION } else { USUAL_VERSION }, leader, term, lineage)
+}
+
+/// The same, once every master has been upgraded. Its version tells the commands on the store so.
+pub fn encode_upgraded_fence(leader: &str, term: Term, lineage: &Lineage) -> Vec<u8> {
+    encode_fence_in(VERSION, leader, term, lineage)
+}
+
+/// Whether the masters that wrote this fence know the marks of copies.
+pub fn is_upgraded_fence(bytes: &[u8]) -> bool {
+    (USUAL_VERSION + 1..=VERSION)
+        .any(|version| bytes.starts_with(format!("stepwise fence {version} ").as_bytes()))
+}
+
+fn encode_fence_in(version: u32, leader: &str, term: Term, lineage: &Lineage) -> Vec<u8> {
     let store = |&Tenure { after, holder }: &Tenure| StoredTenure {
         after_token: after.token.0,
         after_count: after.count,
@@ -36,7 +51,6 @@ pub fn encode_fence(leader: &str, term: Term, lineage: &Lineage) -> Vec<u8> {
         bootstrap: holder.bootstrap,
     };
     let lineage = lineage.tenures.iter().map(store).collect();
-    let version = if leader.contains(',') { VERSION } else { USUAL_VERSION };
     encode_in(version, "fence", &StoredFence { leader: leader.into(), term: term.0, lineage })
 }
 

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 pub use self::allowances::{decode_allowances, encode_allowances};
-pub use self::fence::{decode_fence, encode_fence};
+pub use self::fence::{decode_fence, encode_fence, encode_upgraded_fence, is_upgraded_fence};
 pub use self::history::{decode_history, encode_history};
 pub use self::index::{Indexes, encode_index};
 pub use self::workspace::{Decoded, Manifest, decode_manifest, encode_manifest, encode_manifest_with};

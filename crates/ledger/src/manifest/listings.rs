@@ -27,6 +27,11 @@ impl Marks {
         self.copied.contains(name)
     }
 
+    /// The names that the manifests of all copies have, or would have had.
+    pub fn copies(&self) -> impl Iterator<Item = &ManifestName> {
+        self.copied.iter()
+    }
+
     /// The name that the manifest of the last copy with this stem has, or would have had.
     pub fn last_copy(&self, stem: &str) -> Option<&ManifestName> {
         self.copied.iter().rfind(|name| name.stem == stem)

@@ -162,6 +162,12 @@ impl RangeTombstone {
     pub fn drops(&self, folder: &str, newest: Serial) -> bool {
         newest < self.serial && !self.spared.contains(folder) && !self.spared.contains(stem_of_folder(folder))
     }
+
+    /// The same, given that manifest. If it is a copy's, only the leaders of later terms are sure to have seen it.
+    pub fn drops_manifest(&self, folder: &str, newest: &ManifestName, marks: &Marks) -> bool {
+        self.drops(folder, newest.serial)
+            && (!marks.is_copy(newest) || newest.serial.token < self.serial.token)
+    }
 }
 
 /// The object whose creation claims this token.

@@ -1,6 +1,6 @@
 //! Has the fence name the masters, so that one that comes back with no log and no peers can find the others.
 
-use stepwise_ledger::format::encode_fence;
+use stepwise_ledger::format::{encode_fence, encode_upgraded_fence};
 use stepwise_ledger::lineage::Lineage;
 
 use super::resign;
@@ -9,11 +9,13 @@ use crate::context::Context;
 /// Settles which masters this leader's fence names, before it is created.
 pub(in crate::durability) fn name_masters(cx: &mut Context) {
     cx.fence.masters = [&cx.leadership.address].into_iter().chain(others(cx)).cloned().collect();
+    cx.fence.is_upgraded = cx.ledger.log_version() >= 12;
 }
 
 /// What this leader's fence holds.
 pub(in crate::durability) fn own_fence(cx: &Context, lineage: &Lineage) -> Vec<u8> {
-    encode_fence(&cx.fence.masters.join(","), cx.leadership.term, lineage)
+    let encode = if cx.fence.is_upgraded { encode_upgraded_fence } else { encode_fence };
+    encode(&cx.fence.masters.join(","), cx.leadership.term, lineage)
 }
 
 /// Leaves it to a new coordinator to make another fence, if the masters have changed too much for this one.

@@ -102,10 +102,11 @@ impl FencedWrite {
     /// Takes the answer to a call that it awaits.
     pub fn on_answer(&mut self, cx: &mut Context, answer: &StoreResult) -> Progress {
         match answer {
-            // Rule: of this and a copy that race, at most one counts. Each is written before its writer looks for the other.
+            // Rule: nothing counts that a copy could yet outrank. This and the copy's mark are each written before their writer looks for the
+            // other. The next leader takes the copy in, or else outranks it.
             Ok(StoreOutput::Listed(paths)) if self.look_again.take().is_some() => {
-                let newest = paths.iter().filter_map(|path| ManifestName::parse(path)).max();
-                if newest.is_some_and(|newest| Marks::among(paths).is_new_copy(&newest)) {
+                let marks = Marks::among(paths);
+                if marks.last_copy(&self.name.stem).is_some_and(|copy| *copy > self.name) {
                     resign(cx);
                 } else if self.call.is_none() {
                     return Progress::Done;

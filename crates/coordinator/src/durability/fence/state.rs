@@ -8,6 +8,8 @@ pub struct Fence {
     pub(super) state: State,
     /// The masters that its fence names, itself first.
     pub(super) masters: Vec<String>,
+    /// Whether they had all been upgraded when it was created.
+    pub(super) is_upgraded: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -215,7 +215,9 @@ impl Recovery {
             by_stem.entry(name.stem.clone()).or_default().insert(name);
         }
         let newest = || by_stem.values().filter_map(|names| names.last());
-        let highest = newest().map(|name| name.serial.token).max().unwrap_or_default();
+        self.marks = Marks::among(paths);
+        let highest =
+            newest().chain(self.marks.copies()).map(|name| name.serial.token).max().unwrap_or_default();
         if highest >= lineage.last {
             // There is a later leader, or the manifests were copied here without their fences.
             self.claim = Claim::above(highest);
@@ -225,7 +227,6 @@ impl Recovery {
         // old. The allowances are always taken from the store, so a log that lacks only those will do.
         let ledger = &cx.ledger;
         let known: BTreeSet<_> = ledger.folders().map(|folder| manifest::stem_of_folder(folder)).collect();
-        self.marks = Marks::among(paths);
         // A log that is known to be whole has every workspace of its own, so any other has been copied here. A copy that came with a
         // backup, of one that the log knows, counts like any other manifest.
         let is_copy = |name: &ManifestName| {
@@ -252,14 +253,7 @@ impl Recovery {
             note_regression(cx, Regression { lacks, is_hidden: false });
             return Stage::Done;
         }
-        // One that has landed beside a manifest which had counted is the late write of a command that would take it back.
-        let published: BTreeSet<_> =
-            cx.ledger.workspaces.values().filter_map(|it| it.last_published).collect();
-        let is_late = |name: &ManifestName| {
-            by_stem[&name.stem].iter().any(|it| published.contains(&it.serial) && !self.marks.is_copy(it))
-        };
-        let copied = newest().filter(|name| self.marks.is_new_copy(name) && !is_late(name));
-        let copied = copied.map(|name| name.stem.as_str());
+        let copied = newest().filter(|name| self.marks.is_new_copy(name)).map(|name| name.stem.as_str());
         if copies::make_way(cx, &copied.collect()) {
             return Stage::Done;
         }
@@ -326,7 +320,7 @@ fn take_in(
         return Ok(None);
     }
     // It came late, or an operator has copied it here by hand. Nothing is deleted, since only the operator knows which.
-    if range_tombstone.as_ref().is_some_and(|it| it.drops(&metadata.folder, name.serial)) {
+    if range_tombstone.as_ref().is_some_and(|it| it.drops_manifest(&metadata.folder, name, marks)) {
         tracing::warn!(
             workspace = metadata.name,
             "the store has a manifest of a dropped workspace. If it is wanted, delete {MANIFESTS}{RANGE_TOMBSTONES} there and restart the leader"
