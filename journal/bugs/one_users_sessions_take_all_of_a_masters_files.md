@@ -6,7 +6,8 @@
 
 **Cause.** The limit `connections` took no account of the master's own limit.
 
-**Fix.** Connections get three quarters of the master's open files, and a user at most half of what the others leave. More raise `LimitExceeded`. Operators are not limited.
+**Fix.** Connections get three quarters of the master's open files, and one user at most half of that. More raise `LimitExceeded`. Operators are not limited.
+The first version gave each user half of what the others left. [That depended on the order of arrival](change_of_leader_shuts_out_sessions_that_were_admitted.md).
 
 **Test.** `tests/cluster/test_few_open_files.py`.
 

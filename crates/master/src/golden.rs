@@ -88,3 +88,29 @@ fn every_operation_that_was_ever_released_keeps_its_bytes() {
         }
     }
 }
+
+#[test]
+fn a_launch_from_an_older_leader_may_spill() {
+    use stepwise_protocol::client::Priority;
+    use stepwise_protocol::step::{Launch, Tenancy, Watermark};
+    use stepwise_protocol::{Epoch, PlanId, StepKey, Ticket, TraceId, Version, WorkspaceId};
+
+    /// As protocol 12 had it.
+    #[derive(Serialize)]
+    struct Older {
+        key: StepKey,
+        plan: PlanId,
+        versions: Vec<Version>,
+        shard_versions: Vec<()>,
+        predecessors: Vec<Ticket>,
+        watermark: Watermark,
+        priority: Priority,
+        tenant: Tenancy,
+        trace: Option<TraceId>,
+    }
+    let (key, plan) = (StepKey { workspace: WorkspaceId(0), epoch: Epoch(1), ticket: Ticket(1) }, PlanId(1));
+    let (versions, shard_versions, predecessors, watermark, priority, tenant, trace) = Default::default();
+    let older =
+        Older { key, plan, versions, shard_versions, predecessors, watermark, priority, tenant, trace };
+    assert!(Encoding::Tagged.read::<Launch>(&Encoding::Tagged.to_vec(&older)).unwrap().may_spill);
+}

@@ -37,8 +37,13 @@ pub struct Launch {
     #[serde(default)]
     pub reader: Option<SessionId>,
     /// Whether the values that its writes replace may go to disk, as pinned versions do. That is slow, so it is the last resort.
-    #[serde(default)]
+    /// A leader before protocol 13 cannot ask for it, and so always allows it.
+    #[serde(default = "always")]
     pub may_spill: bool,
+}
+
+fn always() -> bool {
+    true
 }
 
 /// What workers know of the user whose step they run.

@@ -69,11 +69,13 @@ impl Coordinator {
     }
 
     pub(crate) fn client_connected(&mut self, connection: ConnectionId, user: Option<String>) {
-        let own = self.clients.values().filter(|it| it.user == user && it.access.excess.is_none()).count();
-        // Rule: connections leave the master files for its log and its store, and no user takes over half of what others leave.
+        let admitted = || self.clients.values().filter(|it| it.access.excess.is_none());
+        let own = admitted().filter(|it| it.user == user).count();
+        // Rule: connections leave the master files for its log and its store, and no user takes over half of the rest. Neither bound
+        // depends on who came first, so all whom one leader has admitted fit under the next.
         let for_connections = self.cx.settings.open_files - self.cx.settings.open_files / FILES_SHARE;
-        let others = self.clients.len() - own + self.cx.members.by_connection.len();
-        let share = for_connections.saturating_sub(others as u64) / 2;
+        let others = admitted().count() - own + self.cx.members.by_connection.len();
+        let share = for_connections.saturating_sub(others as u64).min(for_connections / 2);
         // The masters' own dashboards connect as operators, and an operator must be able to undo any limit.
         let most = if user.is_some() {
             self.cx.limit(user.as_deref(), Limit::Connections).min(share)
