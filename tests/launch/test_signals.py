@@ -106,6 +106,8 @@ def test_an_interrupted_command_keeps_its_cluster_until_it_has_saved(start, send
         ("{} & wait", os.kill, signal.SIGTERM),
         ("{} | tee log", os.kill, signal.SIGTERM),
         ("{} | tee log", os.kill, signal.SIGINT),
+        ("{} | cat | tee log", os.kill, signal.SIGTERM),
+        ("exec > >(tee log); sleep 600 & {}; true", os.kill, signal.SIGINT),
         ("yes | {}", os.kill, signal.SIGTERM),
         ("sleep 600 >/dev/null & {}; true", os.killpg, signal.SIGINT),
         ("(sleep 600; true) >/dev/null & {}; true", os.killpg, signal.SIGINT),
@@ -119,6 +121,16 @@ def test_a_signal_reaches_the_program_once_and_it_has_time_to_save(start, tmp_pa
     launcher = start(executable(), "launch", "slurm", *size, "--", "bash", "-c", line)
     send(launcher.pid, number)
     assert launcher.communicate(timeout=60)[0].split() == [b"%d" % number]
+
+
+def test_a_program_does_not_outlive_a_signal_to_see_its_input_end(start, tmp_path):
+    feeder = "trap 'sleep 2; exit' TERM; while echo; do sleep 0.1; done"
+    reader = "import sys; input(); print(flush=True); sys.stdin.read(); open('finished', 'w')"
+    size, line = ("--parameter-tasks=1", "--compute-tasks=1"), f'({feeder}) | {sys.executable} -c "{reader}"'
+    launcher = start(executable(), "launch", "slurm", *size, "--", "bash", "-c", line)
+    launcher.terminate()
+    launcher.communicate(timeout=60)
+    assert not (tmp_path / "finished").exists()
 
 
 def test_a_second_signal_kills_a_program_whose_shell_has_gone(start):

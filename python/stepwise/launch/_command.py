@@ -18,6 +18,8 @@ ECHO_SECONDS = 0.5
 """Signals this close together are one, sent both to the launcher and to its group."""
 POLL_SECONDS = 0.05
 SHELLS = frozenset({"sh", "bash", "dash", "ksh", "zsh"})
+FILTERS = frozenset({"tee", "cat", "grep", "sed", "awk", "gawk", "mawk"})
+"""These only pass output on. Any other reader may be training, and must not see its data end early."""
 MARK = "STEPWISE_LAUNCH"
 """By this variable the command's processes are known, even once their parents have gone."""
 
@@ -27,20 +29,20 @@ class Member(NamedTuple):
     group: int
     ignored: int
     """A bit for each signal that it ignores."""
-    caught: int
-    """The same for those that it handles."""
-    is_shell: bool
+    program: str
     reads: str
     writes: str
     """What its standard input and output are."""
 
+    @property
+    def is_shell(self) -> bool:
+        return self.program in SHELLS
+
     def ignores(self, number: int) -> bool:
         return bool(self.ignored >> (number - 1) & 1)
 
-    def is_fed_by(self, other: "Member", number: int) -> bool:
-        """Whether it is further down a pipeline, as `tee` is, and the signal would only kill it."""
-        is_piped = self.reads.startswith("pipe:") and self.reads == other.writes
-        return is_piped and not self.caught >> (number - 1) & 1
+    def is_filter_of(self, other: "Member") -> bool:
+        return self.program in FILTERS and self.reads.startswith("pipe:") and self.reads == other.writes
 
     def is_in_background(self) -> bool:
         """A shell has its background jobs ignore these, and may ignore SIGQUIT itself."""
@@ -85,7 +87,7 @@ def see_out(
     while family:
         # A script that the signal did not kill has trapped it, and sees to its background jobs itself.
         if is_script and (status := process.poll()) is not None and status >= 0:
-            untold.clear()
+            untold &= {pid for pid, member in family.items() if member.program in FILTERS}
         due = {pid for pid in untold & family.keys() if is_due(family[pid], family, untold)}
         due -= still_fed(due, family, number)
         send(due, number)
@@ -110,7 +112,8 @@ def is_due(member: Member, family: dict[int, Member], untold: set[int]) -> bool:
 
 def still_fed(pids: set[int], family: dict[int, Member], number: int) -> set[int]:
     """Those whose deaths would break the output of a program that is still saving."""
-    return {pid for pid in pids if any(family[pid].is_fed_by(it, number) for it in family.values())}
+    ending = [it for it in family.values() if not it.ignores(number)]
+    return {pid for pid in pids if any(map(family[pid].is_filter_of, ending))}
 
 
 def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
@@ -123,9 +126,9 @@ def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
                 os.getsid(pid) == os.getsid(0) and mark.encode() in (folder / "environ").read_bytes()
             ):
                 fields = (folder / "stat").read_bytes().rpartition(b")")[2].split()
-                parent, group, ignored, caught = (int(fields[at]) for at in (1, 2, 30, 31))
+                parent, group, ignored = (int(fields[at]) for at in (1, 2, 30))
                 program, reads, writes = ((folder / it).resolve().name for it in ("exe", "fd/0", "fd/1"))
-                family[pid] = Member(parent, group, ignored, caught, program in SHELLS, reads, writes)
+                family[pid] = Member(parent, group, ignored, program, reads, writes)
     return family
 
 
