@@ -8,6 +8,6 @@
 
 **Fix.** A call reports only batches before its own end. If later ones are owed, it keeps the count and leaves the loop unended.
 
-**Test.** `test_a_call_with_fewer_steps_leaves_later_batches_to_the_call_that_asks_for_them` in `tests/client/test_fit_reruns.py`.
+**Test.** `test_a_call_with_fewer_steps_leaves_later_batches_to_the_call_that_asks_for_them` in `tests/client/test_programs_run_again.py`.
 
 **Cost.** Such a loop counts as unfinished until a call reports those batches, or its run ends.

@@ -9,6 +9,6 @@
 **Fix.** The loop asks its source whether any batch follows. A dataset's position is read by a second session, since the loop's own can read nothing before it accepts the loss.
 To go by whether the loop had ended last time would not do, since this call may ask for more.
 
-**Test.** `test_only_a_loop_with_no_batch_left_leaves_the_loss_to_its_programs_later_one` in `tests/client/test_fit_reruns.py`. The control in `tests/open_bugs/test_open_reruns_of_passes.py` stops the cluster too.
+**Test.** `test_only_a_loop_with_no_batch_left_leaves_the_loss_to_its_programs_later_one` in `tests/client/test_programs_run_again.py`. The control in `tests/open_bugs/test_open_reruns_of_passes.py` stops the cluster too.
 
 **Cost.** A loop that would otherwise raise first opens one more session, or asks for one more batch.

@@ -8,6 +8,6 @@
 
 **Fix.** Before it raises, the loop asks for later losses and takes them in. The message names the rollback that went furthest back.
 
-**Test.** `test_a_loop_blames_the_rollback_that_undid_the_steps_before_it` in `tests/client/test_fit_reruns.py`.
+**Test.** `test_a_loop_blames_the_rollback_that_undid_the_steps_before_it` in `tests/client/test_programs_run_again.py`.
 
 **Cost.** One more request before such an error.

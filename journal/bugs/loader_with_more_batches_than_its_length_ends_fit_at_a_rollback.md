@@ -8,6 +8,6 @@
 
 **Fix.** An iterable's length rises with what has been drawn. Before a loss is refused for being past the end, the loop looks whether those batches follow.
 
-**Test.** `test_a_loader_that_gives_more_batches_than_its_length_has_them_all_replayed` in `tests/client/test_fit_reruns.py`.
+**Test.** `test_a_loader_that_gives_more_batches_than_its_length_has_them_all_replayed` in `tests/client/test_programs_run_again.py`.
 
 **Cost.** None. `sw.evaluate` still refuses to go through such a loader again beyond 256 MiB, since only a true length shows that it has begun again.

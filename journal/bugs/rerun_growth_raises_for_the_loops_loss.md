@@ -8,6 +8,6 @@
 
 **Fix.** If the table had already grown and the last checkpoint has that size, `grow` returns, and the next call hears of the loss.
 
-**Test.** `test_a_growth_that_stands_leaves_a_later_loss_to_the_loop` in `tests/client/test_fit_reruns.py`.
+**Test.** `test_a_growth_that_stands_leaves_a_later_loss_to_the_loop` in `tests/client/test_programs_run_again.py`.
 
 **Cost.** In that case the table's record of hashes cannot be read, so the call accepts the size of any reserve. A compile still checks the shape.
