@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stepwise_graph::{TaskKind, Variable};
 use stepwise_planner::{Cluster, Task};
-use stepwise_program::TaskId;
+use stepwise_program::{MachineId, TaskId};
 
 use super::Context;
 use crate::wait::Wait;
@@ -19,6 +19,28 @@ impl Context {
     pub fn await_room_for_recovered(&self) -> Result<(), Wait> {
         let is_owed = self.members.room_owed_since.is_some_and(|since| self.now - since < ROOM_AWAITED);
         if is_owed { Err(Wait::Busy) } else { Ok(()) }
+    }
+
+    /// The tasks that may be given a shard that has no home.
+    ///
+    /// Rule: none goes to a machine that has been given notice. It would have to leave again, and others might then not get away.
+    pub fn staying_cluster(&self) -> Cluster {
+        let mut cluster = self.cluster();
+        cluster.tasks.retain(|task| self.members.notice(task.id.machine).is_none());
+        cluster
+    }
+
+    /// Checks that plans are no longer shown a machine that has been given notice, as they are while it has any shard.
+    pub fn await_departure(&self, machine: MachineId) -> Result<(), Wait> {
+        let is_there = |task: &Task| task.id.machine == machine;
+        if self.members.notice(machine).is_none() || !self.cluster().tasks.iter().any(is_there) {
+            Ok(())
+        } else if self.incoming.is_empty() {
+            let name = &self.ledger.machines[machine.index()].name;
+            Err(Wait::Trouble(self.now, format!("the new variables need {name}, which is leaving")))
+        } else {
+            Err(Wait::Busy)
+        }
     }
 
     /// The tasks that may take a new copy.
@@ -60,7 +82,7 @@ pub fn await_parameter_tasks<'a>(
 ) -> Result<(), Wait> {
     let Some(variable) = variables.into_iter().find(|variable| !is_pinned(variable)) else { return Ok(()) };
     let is_parameter = |task: &&Task| task.spec.kind == TaskKind::Parameter;
-    let usable = cx.cluster().tasks;
+    let usable = cx.staying_cluster().tasks;
     if let Some(only_spares) = usable.iter().filter(is_parameter).map(|task| task.spare).min() {
         // Ordinary machines may be about to join, and the spares should stay in reserve if so.
         return if only_spares && cx.quiet() < SETTLING { Err(Wait::Busy) } else { Ok(()) };

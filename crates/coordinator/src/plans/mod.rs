@@ -36,6 +36,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stepwise_program::MachineId;
 use stepwise_protocol::client::SessionId;
 use stepwise_protocol::{PlanId, WorkspaceId};
 
@@ -66,6 +67,8 @@ pub struct Plans {
     compiles: Vec<Compiling>,
     first_values: FirstValues,
     provisional: ProvisionalVariables,
+    /// The last machine on which a plan would have made a variable, though it had been given notice.
+    leaver: Option<MachineId>,
     /// The planner works on one step at a time, so that each plan sees the load and variables of the last.
     planning: Option<Planning>,
     /// Whether a trace is being analysed.
@@ -104,6 +107,7 @@ impl Plans {
             compiles: Vec::new(),
             first_values: FirstValues::new(id),
             provisional: ProvisionalVariables::inherited(cx, id),
+            leaver: None,
             planning: None,
             is_reviewing: false,
             effort: Effort::default(),

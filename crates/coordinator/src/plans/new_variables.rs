@@ -41,6 +41,8 @@ impl Plans {
         await_parameter_tasks(cx, new.clone())?;
         if new.clone().next().is_some() {
             cx.await_room_for_recovered()?;
+            self.leaver.map_or(Ok(()), |machine| cx.await_departure(machine))?;
+            self.leaver = None;
         }
         check_new_variables(cx, budget, new).map_err(Wait::Hopeless)?;
         let (cuts, users) = (cuts(variables, bindings), users_of(&self.sessions, compiled.fingerprint));
@@ -79,6 +81,11 @@ impl Plans {
         }
         let held = bindings.iter().zip(homes.iter().zip(standbys)).filter(|(bound, _)| bound.is_none());
         let new: Vec<_> = declarations.into_iter().zip(held.map(|(_, held)| held)).collect();
+        let mut machines = new.iter().flat_map(|(_, (homes, _))| *homes).map(|home| home.machine);
+        if let Some(leaver) = machines.find(|&machine| cx.members.notice(machine).is_some()) {
+            self.leaver = Some(leaver);
+            return false;
+        }
         if !is_within_quota || !fit(cx, self.id, &used, &new) {
             return false;
         }

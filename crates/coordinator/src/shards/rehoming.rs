@@ -138,7 +138,7 @@ impl HomeFinder {
         may_displace: impl Fn(WorkspaceId, VariableId) -> bool,
     ) -> Placement<'a> {
         let recovering = homeless.iter().map(|it| it.id.0).collect();
-        let mut cluster = cx.leaving_room_in_recovery(cx.cluster(), &recovering);
+        let mut cluster = cx.leaving_room_in_recovery(cx.staying_cluster(), &recovering);
         let (mut returning, mut others): (Vec<_>, Vec<_>) =
             homeless.into_iter().partition(|it| cx.metadata(it.id.0).catalog[&it.id.1].is_returning());
         others.extend(expected);

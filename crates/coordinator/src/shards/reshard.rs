@@ -221,9 +221,7 @@ impl Shards {
         }
         let divide = |old_shards, cluster| divide(cx, self.id, changed, old_shards, cluster);
         let is_away = |task: TaskId| cx.outage(task).is_some() || cx.members.notice(task.machine).is_some();
-        let mut staying = cx.cluster();
-        staying.tasks.retain(|task| !is_away(task.id));
-        let why = match divide(old_shards, staying.clone()) {
+        let why = match divide(old_shards, cx.staying_cluster()) {
             Err(Error::Placement(why)) => why,
             Err(Error::Unavailable(why)) => return Err(Wait::Trouble(cx.now, why)),
             outcome => return outcome.map_err(Wait::Hopeless),
@@ -234,7 +232,7 @@ impl Shards {
             let why = format!("the new shards need {away}, which cannot be reached or is leaving");
             return Err(Wait::Trouble(cx.now, why));
         }
-        Err(Wait::Hopeless(Error::Placement(match divide(OldShards::Dropped, staying) {
+        Err(Wait::Hopeless(Error::Placement(match divide(OldShards::Dropped, cx.staying_cluster()) {
             Ok(_) => changed[0].1.blame(
                 "there is no room for its new shards beside the old ones. Add tasks, or give up the old ones \
                  first with `session.restore(session.save(), shards=...)`",

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stepwise_graph::Constraint;
 use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::client::{CompiledId, Move, Reply, Request};
@@ -9,7 +10,7 @@ use stepwise_protocol::control::{Backlog, Join, Report};
 use stepwise_tensor::Tensor;
 
 use super::remedies::Job;
-use super::world::{Agent, COMPUTE, Client, PARAMETER, World, adding_with_copies, seconds};
+use super::world::{Agent, COMPUTE, Client, PARAMETER, World, adding_on, adding_with_copies, seconds};
 use crate::{ConnectionId, Input};
 
 const OTHER: usize = 1;
@@ -136,6 +137,28 @@ fn no_new_shard_is_left_on_a_machine_that_is_given_notice_while_it_loads() {
     world.release_loads();
     assert_eq!(world.wait(&client, call), Ok(Reply::Done));
     assert!(!holds(&world, idle));
+}
+
+#[test]
+fn no_variable_is_made_on_a_machine_that_has_been_given_notice() {
+    for is_named in [false, true] {
+        let (mut world, mut client) = trained(1 + usize::from(is_named), 1);
+        world.join(COMPUTE);
+        [OTHER, COMPUTE].into_iter().for_each(|machine| world.agents[machine].passes = Some(Vec::new()));
+        world.report(PARAMETER, Report::Leaving);
+        world.pass(seconds(2));
+        let tasks = if is_named { vec!["task-0".into(), "task-1".into()] } else { Vec::new() };
+        let step = Box::new(adding_on("new", Constraint { tasks, ..Constraint::default() }));
+        let call = world.send(&mut client, Request::Compile(CompiledId(1), step, Placer::Wide));
+        world.pass(seconds(5));
+        assert_eq!(world.reply(&client, call), None);
+        [OTHER, COMPUTE].into_iter().for_each(|machine| world.release_passes(machine));
+        expect_released(&mut world);
+        if !is_named {
+            world.join(OTHER);
+        }
+        world.wait(&client, call).unwrap();
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod effects;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use stepwise_graph::{Graph, Initializer, Op, Step, TaskKind, TensorType, UpdateKind, Variable};
+use stepwise_graph::{Constraint, Graph, Initializer, Op, Step, TaskKind, TensorType, UpdateKind, Variable};
 use stepwise_ledger::manifest::{FENCES, MANIFESTS};
 use stepwise_ledger::{Ledger, Record};
 use stepwise_program::{MachineId, MachinePlan, Placer, TaskSpec};
@@ -162,8 +162,15 @@ pub fn adding(name: &str, init: Tensor, rows: usize) -> Step {
 }
 
 pub fn adding_with_copies(name: &str, init: Tensor, rows: usize, copies: u32) -> Step {
-    let mut graph = Graph::default();
-    let (constraint, origin) = Default::default();
+    adding_to(name, init, rows, copies, Constraint::default())
+}
+
+pub fn adding_on(name: &str, constraint: Constraint) -> Step {
+    adding_to(name, Tensor::scalar(0i64), 4, 1, constraint)
+}
+
+fn adding_to(name: &str, init: Tensor, rows: usize, copies: u32, constraint: Constraint) -> Step {
+    let (mut graph, origin) = (Graph::default(), Default::default());
     let (dtype, init) = (DType::I64, Initializer::Value(init));
     let variable = Variable {
         name: name.into(),
