@@ -9,3 +9,6 @@
 **Fix.** An export does too, and is refused with the line to write. That costs it a few more requests, and a listing of the store's root.
 
 **Test.** `test_no_export_is_made_from_a_life_that_has_been_replaced`, in `tests/cluster/test_store_evidence.py`.
+
+**Cost.** An operator who has written an older life into `identity` must put the store back onto itself before exporting from it, as the error says.
+The program of [the name that was lost](name_is_lost_though_the_right_backup_has_it.md) exports at just that point, and so no longer reaches its case. Without that line it passes.
