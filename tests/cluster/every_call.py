@@ -1,6 +1,7 @@
 """Every public call of a session, each in a workspace of its own, so that all can meet one fault together."""
 
 import contextlib
+import functools
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -21,13 +22,7 @@ class Program:
     def __init__(self, stack, masters, leader, name, folder):
         self.masters, self.line = masters, stack.enter_context(Line(leader))
         self.path = folder / f"{name}.safetensors"
-        self.session = session = sw.connect(self.line.address, name, "run")
-        stack.callback(session.close, wait=False)
-        g = sw.Graph()
-        total, weight = g.variable("total", (), "int64"), g.variable("weight", (4,), init=1.0)
-        self.add = session.compile(total, total.add(1))
-        self.delayed = session.compile(updates=sw.optim.SGD(0.25).minimize(weight.sum(), delay=2))
-        self.score = session.compile({"logits": weight, "labels": g.constant([0.0, 1.0, 0.0, 1.0])})
+        session, g = self._open(stack, name), sw.Graph()
         session.read(g.variable("large", LARGE, shards=2), [0])
         session.read(g.variable("table", (8, 2)))
         self.delayed.run()
@@ -35,6 +30,30 @@ class Program:
         session.save(keep="kept")
         self.add.run()
         self.home = self.info("table").homes[0]
+        while not self._is_on_line():
+            self.line.target = int(self.session.status()["leader"].rpartition(":")[2])
+            self.session.close()
+            self._open(stack, name)
+
+    def _open(self, stack, name):
+        self.session = session = sw.connect(self.line.address, name, "run")
+        stack.callback(session.close, wait=False)
+        g = sw.Graph()
+        total, weight = g.variable("total", (), "int64"), g.variable("weight", (4,), init=1.0)
+        self.add = session.compile(total, total.add(1))
+        self.delayed = session.compile(updates=sw.optim.SGD(0.25).minimize(weight.sum(), delay=2))
+        self.score = session.compile({"logits": weight, "labels": g.constant([0.0, 1.0, 0.0, 1.0])})
+        return session
+
+    def _is_on_line(self):
+        """A session that hears nothing for 0.6 s may go to the leader's own address, and miss its fault."""
+        while True:
+            sent, began = [], time.monotonic()
+            self.line.before_request = functools.partial(sent.append, True)
+            self.session.losses()
+            self.line.before_request = lambda: None
+            if time.monotonic() - began < 0.5:
+                return bool(sent)
 
     def info(self, name):
         return next((it for it in self.session.variables() if it.name == name), None)
