@@ -102,7 +102,9 @@ The other choice was to have the system fail the pin at 30 s. Its shard was then
 To compare the judges, we had the client wait 6 s longer and the leader 7 s. Of 600 seeds of `relapses` and `slices` from 1425000000, both failed the same 41.
 The new one is more lenient in this one case, and a second reader accepted it as such.
 
-## Two saves that are made at one instant
+## A save that is overtaken by a later one
 
 In `flaky-stores` 1530065446, at `4fbad071`, a save ended after 39 s. Another session's, made at the same instant, reached the leader first and succeeded after 22 s. The masters then died, and the error came 17 s after that success.
-The judge went by the order of its own list, in which the slower save came first. A save's success now also restarts the clocks of other sessions' saves that were made at the very same instant, on the same conditions.
+The judge went by the order of its own list, in which the slower save came first. In `listings` 1540015977, at `6ba64e06`, a save waited for its own steps, and so took its place behind one that was made 0.7 s later. It ended after 30.4 s, and 18.6 s after that one's success.
+
+A save's success now also restarts the clock of another session's earlier save, on the same conditions, if it was made no later than that one or than the end of the steps which that one follows. Only so many saves are, so one that is passed over for ever is still caught.

@@ -14,7 +14,7 @@
 //! A cut between two machines puts their shards out of reach, but not for a save or a pin, which cross no such link, nor for a step that
 //! is running while no plan crosses it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_protocol::StepKey;
@@ -152,10 +152,17 @@ fn restart_clocks<'a>(
         call.session == ended.session
             || is_save && call.workspace == ended.workspace && matches!(call.ask, Ask::Save)
     };
-    // Those that other sessions made at the same instant may have reached the leader after it.
-    let tied = earlier.iter_mut().rev().take_while(|it| it.began == ended.began);
-    let tied = tied.filter(|it| it.session != ended.session);
-    for call in later.iter_mut().chain(tied).filter(|call| shares_a_queue(call) && call.ended.is_none()) {
+    // Another session's earlier save may be behind it, if that was made at the same instant or was still waiting for its steps.
+    let mut steps_ended = BTreeMap::new();
+    let overtaken = earlier.iter_mut().filter(|call| {
+        let last = steps_ended.entry(call.session).or_insert(None);
+        if matches!(call.ask, Ask::Submit(_)) {
+            *last = call.ended.max(*last);
+        }
+        call.session != ended.session && Some(ended.began) <= Some(call.began).max(*last)
+    });
+    for call in later.iter_mut().chain(overtaken).filter(|call| shares_a_queue(call) && call.ended.is_none())
+    {
         let needs = needs(&call.ask);
         // Steps do not queue behind saves.
         let was_behind = !is_save || needs.contains(&Need::Store);
@@ -212,6 +219,7 @@ mod tests {
     use stepwise_protocol::{Epoch, StepNumber, Ticket, WorkspaceId};
 
     use super::*;
+    use crate::programs::Work;
 
     const X: Need = Need::Variable("x");
     const Y: Need = Need::Variable("y");
@@ -291,13 +299,19 @@ mod tests {
     }
 
     #[test]
-    fn a_save_restarts_an_earlier_ones_clock_only_if_another_session_made_that_at_the_same_instant() {
-        for (session, later_by, is_restarted) in [(1, 0, true), (1, 1, false), (0, 0, false)] {
+    fn a_save_restarts_an_earlier_ones_clock_only_if_that_is_another_sessions_and_had_no_place_yet() {
+        let cases = [(1, 0, 0, true), (1, 1, 0, false), (0, 0, 0, false), (1, 2, 2, true), (1, 3, 2, false)];
+        for (session, later_by, step_took, is_restarted) in cases {
             let mut saved = call("space", 0, Ask::Save, Some(Duration::from_secs(20)), Some(Ok(Reply::Done)));
             saved.began += Duration::from_nanos(later_by);
-            let mut history = [call("space", session, Ask::Save, None, None), saved];
-            restart_clocks(&mut history, 1, |_| [Need::Store].into(), |_| BTreeSet::new());
-            assert_eq!(history[0].backlog_moved.is_some(), is_restarted);
+            let (key, feeds) = Default::default();
+            let work =
+                Work { key, index: 0, program: 0, feeds, is_sound: true, is_lethal: false, stand_in: None };
+            let step =
+                call("space", session, Ask::Submit(work.into()), Some(Duration::from_nanos(step_took)), None);
+            let mut history = [step, call("space", session, Ask::Save, None, None), saved];
+            restart_clocks(&mut history, 2, |_| [Need::Store].into(), |_| BTreeSet::new());
+            assert_eq!(history[1].backlog_moved.is_some(), is_restarted);
         }
     }
 
