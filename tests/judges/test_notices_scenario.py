@@ -1,4 +1,7 @@
-"""The scenario of notices, with one copy and no second fault."""
+"""The scenario of notices, with one copy and no second fault.
+
+With two copies, the repairs behind its dense steps can take most of the 100 s that a scenario has to settle.
+"""
 
 import subprocess
 

@@ -47,6 +47,8 @@ pub struct Log {
     branches: BTreeSet<Branch>,
     /// How many records have cut shards.
     pub cuts: u64,
+    /// When a leader first resigned after the masters' upgrade, if there was one.
+    pub resigned_for_upgrade_at: Option<Duration>,
 }
 
 impl Log {
@@ -67,6 +69,7 @@ impl Log {
             images,
             branches: BTreeSet::new(),
             cuts: 0,
+            resigned_for_upgrade_at: None,
         }
     }
 
@@ -172,6 +175,10 @@ impl Env {
 
     /// Starts another coordinator in the same term, if it has not ended.
     pub(super) fn resign(&mut self, leader_term: LeaderTerm) {
+        let (now, upgraded_at) = (self.now(), self.pace.upgraded_at);
+        if !upgraded_at.is_zero() && now >= upgraded_at {
+            self.log.resigned_for_upgrade_at.get_or_insert(now);
+        }
         self.with_quorum(leader_term, |env, leader| env.install_leader(leader));
     }
 
