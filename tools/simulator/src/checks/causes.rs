@@ -78,7 +78,7 @@ impl<'a> Causes<'a> {
     /// Whether some such injury could be felt in this time.
     fn is_felt(&self, time: &Range<Duration>, is_needed: impl Fn(&Injury) -> bool) -> bool {
         // As the log's version rises, the leader begins afresh so that its fence names the other masters.
-        let resigned_at = self.world.env.log.resigned_for_upgrade_at;
+        let resigned_at = self.world.env.resigned_for_upgrade_at;
         let is_upgrade = resigned_at.is_some_and(|at| at <= time.end && time.start <= at + AFTERMATH);
         if is_upgrade && is_needed(&Injury::Election) {
             return true;

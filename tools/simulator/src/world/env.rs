@@ -99,6 +99,8 @@ pub struct Env {
     pub reliance: Reliance,
     pub timesheet: Option<Timesheet>,
     pub is_calm: bool,
+    /// When a leader first resigned after the masters' upgrade, if there was one.
+    pub resigned_for_upgrade_at: Option<Duration>,
     /// Whether a lethal feed kills the compute task that it reaches.
     pub is_poisoned: bool,
     now: Duration,
@@ -125,6 +127,7 @@ impl Env {
             reliance: Reliance::default(),
             timesheet: pace.has_long_steps().then(Timesheet::default),
             is_calm: false,
+            resigned_for_upgrade_at: None,
             is_poisoned: false,
             now: Duration::ZERO,
             queue: BinaryHeap::new(),

@@ -47,8 +47,6 @@ pub struct Log {
     branches: BTreeSet<Branch>,
     /// How many records have cut shards.
     pub cuts: u64,
-    /// When a leader first resigned after the masters' upgrade, if there was one.
-    pub resigned_for_upgrade_at: Option<Duration>,
 }
 
 impl Log {
@@ -69,7 +67,6 @@ impl Log {
             images,
             branches: BTreeSet::new(),
             cuts: 0,
-            resigned_for_upgrade_at: None,
         }
     }
 
@@ -177,7 +174,7 @@ impl Env {
     pub(super) fn resign(&mut self, leader_term: LeaderTerm) {
         let (now, upgraded_at) = (self.now(), self.pace.upgraded_at);
         if !upgraded_at.is_zero() && now >= upgraded_at {
-            self.log.resigned_for_upgrade_at.get_or_insert(now);
+            self.resigned_for_upgrade_at.get_or_insert(now);
         }
         self.with_quorum(leader_term, |env, leader| env.install_leader(leader));
     }
