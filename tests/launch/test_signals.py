@@ -45,6 +45,8 @@ session.write(sw.Graph().variable("w", ()), 1.0)
 print("training", flush=True)
 while not heard:
     time.sleep(0.001)
+if "IGNORES_MORE" in os.environ:
+    signal.signal(heard[0], signal.SIG_IGN)
 time.sleep(2)
 session.save()
 print(*heard)
@@ -106,6 +108,8 @@ def test_an_interrupted_command_keeps_its_cluster_until_it_has_saved(start, send
         ("{} & wait", os.kill, signal.SIGTERM),
         ("{} | tee log", os.kill, signal.SIGTERM),
         ("{} | tee log", os.kill, signal.SIGINT),
+        ("IGNORES_MORE=1 {} | tee log", os.kill, signal.SIGTERM),
+        ("IGNORES_MORE=1 {} | tee log", os.kill, signal.SIGINT),
         ("{} | cat | tee log", os.kill, signal.SIGTERM),
         ("exec > >(tee log); sleep 600 & {}; true", os.kill, signal.SIGINT),
         ("yes | {}", os.kill, signal.SIGTERM),

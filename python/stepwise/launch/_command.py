@@ -78,10 +78,16 @@ def see_out(
     """Passes the first signal on to those that lack it, and waits until none is left."""
     (first_at, number), family = heard[0], family_of(process, mark)
     untold, is_script = set(family), process.pid in family and family[process.pid].is_shell
+    # One that has heard the signal may ignore it from then on, while it saves.
+    hearing = {pid for pid, member in family.items() if not member.ignores(number)}
+
+    def listeners() -> list[Member]:
+        return [member for pid, member in family.items() if pid in hearing or not member.ignores(number)]
+
     # A shell takes no notice of SIGINT until its child ends, so that goes to all at once, as from a terminal.
     if has_reached_group or number == signal.SIGINT:
         group = {pid for pid, member in family.items() if member.group == os.getpgrp()}
-        group -= still_fed(group, family, number)
+        group -= still_fed(group, family, listeners())
         untold -= group
         send(set() if has_reached_group else group, number)
     while family:
@@ -89,7 +95,7 @@ def see_out(
         if is_script and (status := process.poll()) is not None and status >= 0:
             untold &= {pid for pid, member in family.items() if member.program in FILTERS}
         due = {pid for pid in untold & family.keys() if is_due(family[pid], family, untold)}
-        due -= still_fed(due, family, number)
+        due -= still_fed(due, family, listeners())
         send(due, number)
         untold -= due
         if heard[-1][0] - first_at > ECHO_SECONDS:
@@ -97,8 +103,7 @@ def see_out(
         time.sleep(POLL_SECONDS)
         family = family_of(process, mark)
         # A shell's background jobs never hear of Ctrl-C.
-        are_deaf = number == signal.SIGINT and all(member.ignores(number) for member in family.values())
-        if are_deaf and process.poll() is not None:
+        if number == signal.SIGINT and not listeners() and process.poll() is not None:
             return
 
 
@@ -110,10 +115,9 @@ def is_due(member: Member, family: dict[int, Member], untold: set[int]) -> bool:
     return parent.is_shell and member.parent not in untold and not member.is_in_background()
 
 
-def still_fed(pids: set[int], family: dict[int, Member], number: int) -> set[int]:
+def still_fed(pids: set[int], family: dict[int, Member], writers: list[Member]) -> set[int]:
     """Those whose deaths would break the output of a program that is still saving."""
-    ending = [it for it in family.values() if not it.ignores(number)]
-    return {pid for pid in pids if any(map(family[pid].is_filter_of, ending))}
+    return {pid for pid in pids if any(map(family[pid].is_filter_of, writers))}
 
 
 def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
