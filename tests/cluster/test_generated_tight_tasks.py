@@ -14,11 +14,13 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import signals
+from known_issues import expect_fixed, known_issue
+from troubles import error_of
 
 import stepwise as sw
 
 TASK_MIB, MACHINES, WIDTH = 48, 3, 64
-ONCE_FAILED = [33]
+ONCE_FAILED = [33, 126]
 
 
 class Model:
@@ -55,7 +57,8 @@ def largest_that_runs(cluster, model):
             step = model.compile(session, share)
             return step, share, [step.run(model.feeds(index)).value for index in range(6)]
         session.drop_workspace()
-    raise AssertionError("it runs at no size")
+    assert (model.layers, model.delay, model.state) == (4, 2, 2), "it runs at no size"
+    pytest.skip("its layers alone are too large, with their state and pending gradients")
 
 
 def disturb(cluster, workspace, draw):
@@ -97,3 +100,12 @@ def test_a_step_that_has_run_goes_on_running(seed):
     with sw.serial() as serial:
         oracle = model.compile(serial, share)
         assert losses == [oracle.run(model.feeds(index)).value for index in range(len(losses))]
+
+
+@known_issue("delayed_dense_step_that_only_just_fits_is_refused_when_planned_again")
+def test_a_delayed_dense_step_that_has_run_is_planned_again():
+    """It depends on where the layers are, so it tries up to six times."""
+    for _ in range(6):
+        error = error_of(test_a_step_that_has_run_goes_on_running, 92)
+        assert error is None or isinstance(error, sw.PlacementError)
+        expect_fixed(error is None, repr(error))

@@ -213,6 +213,13 @@ impl Plans {
         let (mut plan, homes) = match outcome {
             Ok(planned) => planned,
             Err(_) if entry.layout.is_none() && entry.shortfalls.excuse_refusal() => return None,
+            Err(_)
+                if entry.layout.is_none()
+                    && entry.tuning.pace.plan.is_some()
+                    && entry.shortfalls.take_slack() =>
+            {
+                return None;
+            }
             Err(why) => {
                 entry.refuse(Refusal { why, at: cx.now, growth: planning.growth });
                 return None;

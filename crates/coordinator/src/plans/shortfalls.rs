@@ -17,12 +17,17 @@ const SHORTFALLS_OF_ONE_TASK: usize = 2;
 /// If more of a plan's steps fit at once, the tensors that the planner counts are small, and a batch is the likelier cause.
 const TIGHT_IN_FLIGHT: u32 = 4;
 
+/// A task lets steps pass its limit by one part in this many.
+const SLACK: u64 = 16;
+
 /// The tasks on which one compiled step has run short, in order.
 #[derive(Debug, Default)]
 pub(super) struct Shortfalls {
     tasks: Vec<TaskId>,
     /// Whether the planner has found no placement in what they leave.
     is_hopeless: bool,
+    /// Whether the planner is shown what tasks allow beyond their limits.
+    has_slack: bool,
 }
 
 impl Shortfalls {
@@ -37,8 +42,18 @@ impl Shortfalls {
         were_counted
     }
 
+    /// Has later searches count on the tasks' slack. False if they already do.
+    ///
+    /// Rule: a step that has run is not refused for the little more that it needs once standbys have become homes.
+    pub fn take_slack(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_slack, true)
+    }
+
     /// Takes a third of a task's free memory away for each shortfall.
     pub fn apply(&self, mut cluster: Cluster) -> Cluster {
+        for task in cluster.tasks.iter_mut().filter(|_| self.has_slack) {
+            task.used_bytes = task.used_bytes.saturating_sub(task.spec.memory_bytes / SLACK);
+        }
         for (round, &short) in self.tasks.iter().enumerate() {
             let size = cluster.tasks.iter().find(|task| task.id == short).map(|task| task.spec.memory_bytes);
             for task in &mut cluster.tasks {
