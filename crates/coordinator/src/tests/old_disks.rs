@@ -387,3 +387,24 @@ fn disks_from_before_a_revocation_show_that_user_nothing() {
     world.pass(seconds(5));
     assert!(matches!(world.call(&mut mallory, Request::Status), Err(Error::Denied(_))));
 }
+
+#[test]
+#[should_panic(expected = "known issue: second_start_on_old_disks_shuts_out_a_session")]
+fn a_session_comes_back_to_disks_that_lack_only_its_last_opening() {
+    let (mut world, _) = busy();
+    // No manifest follows an unnamed run's acknowledgement, so the store cannot show that the disks are old.
+    let mut client = world.client("unnamed-1");
+    world.resume(world.ledger.clone());
+    let mut operator = world.client("operator");
+    let Ok(Reply::Checkpoints(kept)) = world.call(&mut operator, Request::Checkpoints) else { panic!() };
+    let Ok(Reply::Losses(losses)) = world.call(&mut operator, Request::Restore(kept[0].id.clone())) else {
+        panic!()
+    };
+    world.pass(seconds(2));
+    let disks = world.ledger.clone();
+    world.open(&mut client).unwrap();
+    world.acknowledge(&mut client, losses[0].generation);
+    world.resume(disks);
+    let is_refused = matches!(world.open(&mut client), Err(Error::Invalid(_)));
+    assert!(!is_refused, "known issue: second_start_on_old_disks_shuts_out_a_session");
+}
