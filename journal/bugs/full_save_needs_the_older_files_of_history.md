@@ -8,6 +8,6 @@
 
 **Fix.** The leader replaces each such file that is older than a full save, from the log, before it confirms that save. To forget them all first [stopped the workspace on a full store](failed_full_save_on_a_full_store_stops_its_workspace.md).
 
-**Cost.** Each full save writes the whole history. If the parts are done first, the workspace's manifests wait for the rest. A leader that takes over just then does not go on with it.
+**Cost.** Each full save writes the whole history. If the parts are done first, the workspace's manifests wait for the rest.
 
 **Test.** `test_a_full_save_needs_no_older_file_of_history`, in `tests/cluster/test_damaged_records.py`.

@@ -1,8 +1,13 @@
 """A store's files of history and its tombstones decay, or all its records are lost."""
 
 import itertools
+import os
+import re
+import signal
+import threading
 
 import pytest
+import signals
 from scripted_bucket import ScriptedBucket
 from store_commands import only_value, outcome, save, save_alone, settled, start, stepwise
 from waiting import eventually
@@ -20,6 +25,34 @@ def test_a_full_save_needs_no_older_file_of_history(tmp_path):
         history = session.history()
     with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("w") as session:
         assert only_value(session.read("t")) == 2 and session.history() == history
+
+
+def kept(cluster):
+    """The checkpoints that the log has."""
+    return set(re.findall(r"step-\d+\.\d+\.\d+", stepwise("checkpoints", "--connect", cluster.address)))
+
+
+def test_nor_does_one_whose_leader_changes_before_its_history_is_written():
+    def hold_history(request):
+        if request.method == "PUT" and "/history/" in request.key and not may_go.is_set():
+            held.append(request)
+            may_go.wait()
+            return 403, b"", {}
+        return bucket.perform(request)
+
+    with ScriptedBucket() as bucket:
+        with sw.local(1, 1, masters=3, store=bucket.url("store")) as cluster, cluster.session("w") as session:
+            save(session, 1)
+            (old,) = [key for key in bucket.under("") if "/history/" in key]
+            bucket.objects[old], held, may_go, bucket.script = b"decayed", [], threading.Event(), hold_history
+            saving = session.start_save(full=True)
+            eventually(lambda: held and len(kept(cluster)) == 2)
+            os.kill(leader := cluster.leader().pid, signal.SIGKILL)
+            signals.await_end(leader)
+            may_go.set()
+            saving.result()
+        with sw.local(1, 1, store=bucket.url("store")) as cluster, cluster.session("w") as session:
+            assert only_value(session.read("t")) == 1
 
 
 def test_a_damaged_range_tombstone_is_replaced(tmp_path):

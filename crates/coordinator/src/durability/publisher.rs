@@ -168,10 +168,16 @@ impl Publisher {
         self.collector.note_old_records();
     }
 
+    /// Follows a full save that is sent again. The leader that wrote its parts may not have finished its history.
+    pub fn renew_history(&mut self, cx: &Context) {
+        self.renewal =
+            Some(Renewal { since: cx.metadata(self.id).serial, has_failed: false, is_awaited: true });
+    }
+
     /// Writes the next file of history that a full save needs afresh. While the save is unfinished, a manifest that `is_due` goes first.
     fn renew(&mut self, cx: &mut Context, is_due: bool) -> Option<Writing> {
         let renewal = self.renewal.as_ref()?;
-        if cx.state(self.id).saving.full_since().is_some() {
+        if renewal.is_ahead(cx, self.id) {
             let is_free = !is_due && !renewal.has_failed;
             return is_free.then(|| renewal.write_next(cx, self.id))?.map(Writing::Successor);
         }
@@ -193,8 +199,8 @@ impl Publisher {
             successor.put_in_place(cx, self.id);
             (self.has_changed, self.answered_at) = (true, Some(cx.now));
             cx.gate.note_history_moved(self.id, cx.now);
-        } else if cx.state(self.id).saving.full_since().is_some() {
-            self.renewal.iter_mut().for_each(|renewal| renewal.has_failed = true);
+        } else if let Some(renewal) = self.renewal.as_mut().filter(|it| it.is_ahead(cx, self.id)) {
+            renewal.has_failed = true;
         } else {
             self.renewal = None;
             gate::store::give_up_on_saves(cx, self.id);
@@ -205,9 +211,11 @@ impl Publisher {
     pub fn advance(&mut self, cx: &mut Context, is_wanted: bool, unrecorded: impl FnOnce() -> Unrecorded) {
         self.inspector.advance(cx);
         if let Some(since) = cx.state(self.id).saving.full_since()
-            && self.renewal.as_ref().is_none_or(|it| it.since != since)
+            && self.renewal.as_ref().is_none_or(|it| it.since < since)
         {
-            self.renewal = Some(Renewal { since, has_failed: false });
+            let is_awaited =
+                self.renewal.is_some() && cx.gate.unanswered_checkpoints(self.id).next().is_some();
+            self.renewal = Some(Renewal { since, has_failed: false, is_awaited });
         }
         if matches!(self.writing, Some(Writing::History { is_long: true, .. })) {
             // A file that is tried again shows nothing until it has been written.

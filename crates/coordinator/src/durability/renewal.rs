@@ -17,6 +17,8 @@ pub(super) struct Renewal {
     pub since: Serial,
     /// Whether a write has failed while the save's parts were being written. The next then waits for those.
     pub has_failed: bool,
+    /// Whether a full save that has its parts waits for it, even if another is unfinished.
+    pub is_awaited: bool,
 }
 
 /// A file of history on its way to the store, with the same steps as an `old` one.
@@ -28,6 +30,11 @@ pub(super) struct Successor {
 }
 
 impl Renewal {
+    /// Whether it only goes on beside a save's parts, and holds no answer back.
+    pub fn is_ahead(&self, cx: &Context, id: WorkspaceId) -> bool {
+        !self.is_awaited && cx.state(id).saving.full_since().is_some()
+    }
+
     /// Begins to write the next file, if any is left.
     pub fn write_next(&self, cx: &mut Context, id: WorkspaceId) -> Option<Successor> {
         let archives = &cx.metadata(id).archives;

@@ -75,6 +75,11 @@ impl WorkspaceDurability {
         self.publisher.note_garbage();
     }
 
+    /// Writes the history again before any save is confirmed.
+    pub fn renew_history(&mut self, cx: &Context) {
+        self.publisher.renew_history(cx);
+    }
+
     /// Follows the loss of a file of history or an index.
     pub fn rewrite_record(&mut self, cx: &mut Context, path: &str) {
         self.publisher.rewrite_record(cx, path);

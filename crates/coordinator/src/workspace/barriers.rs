@@ -260,7 +260,12 @@ impl Workspace {
             check.transpose()?.and(name).and_then(|name| cx.metadata(self.id).find_checkpoint(name));
         let found_whole = checked.map(|state| state.serial);
         match places::place(cx, self.id, (session, caller.call), (keep, is_full), found_whole)? {
-            Placing::Answer(first) => self.durability.reply_when_published(cx, caller, Reply::Saved(first)),
+            Placing::Answer(first) => {
+                if is_full {
+                    self.durability.renew_history(cx);
+                }
+                self.durability.reply_when_published(cx, caller, Reply::Saved(first));
+            }
             Placing::Write(placed) => {
                 self.steps.abandon_orphaned_loops(cx);
                 let request =
