@@ -124,6 +124,18 @@ fn a_reshard_or_a_restore_waits_for_a_shard_that_is_getting_away() {
 }
 
 #[test]
+fn the_end_of_a_growth_is_not_even_looked_at_while_a_shard_is_getting_away() {
+    let (mut world, mut client) = trained(3, 1);
+    let chosen = set_out(&mut world);
+    let call = world.send(&mut client, Request::Replace("none".into(), vec![("v".into(), "absent".into())]));
+    world.pass(seconds(5));
+    assert_eq!(world.reply(&client, call), None);
+    world.release_passes(chosen);
+    world.wait(&client, call).unwrap_err();
+    expect_released(&mut world);
+}
+
+#[test]
 fn no_new_shard_is_left_on_a_machine_that_is_given_notice_while_it_loads() {
     let (mut world, mut client) = trained(3, 1);
     let idle = [OTHER, THIRD].into_iter().find(|&machine| !holds(&world, machine)).unwrap();

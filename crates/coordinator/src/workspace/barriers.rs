@@ -38,7 +38,7 @@ impl Workspace {
         match request {
             _ if !cx.may_work(self.id) => false,
             _ if self.gives_way_to_step(cx, request) => false,
-            Request::Reshard(_) | Request::Restore(_) | Request::RestoreOnto(..)
+            Request::Reshard(_) | Request::Restore(_) | Request::RestoreOnto(..) | Request::Replace(..)
                 if self.shards.is_rescuing() =>
             {
                 false
