@@ -2,22 +2,17 @@
 
 These were seen, or are admitted by the documents. None has a fix, or a test that is expected to fail. A seed's course changes with any change of timing, so replay it at the commit that is named, with `./run simulate --family FAMILY --trace SEED`.
 
-## What remains of fixed bugs
+## Checks that fail
 
-- [Two PyTorch modules](bugs/torch_two_modules_share_their_weights.md) still share weights of one name if each is loaded and called in turn for separate steps.
-- [An additive mask](bugs/attention_takes_an_additive_mask_for_its_opposite.md) that is fed, and has only zeroes, cannot be told from one that hides everything.
-- [A growth](bugs/grow_repeats_a_weight_that_is_named_after_the_table.md) by name alone has no graph to say which variables are weights.
-- [A forgotten loop's count](bugs/forgotten_loop_leaves_batches_out_of_its_callback.md) goes after 1,024 later ones.
+- The judge's `slow_saves` fails `bounded`, with seeds 9101 and 9102. Seven saves took 31 to 36 s, and two of those raised `OutcomeUnknown`. Each was queued behind saves that were confirmed meanwhile,
+  which [begins its wait afresh](headway-at-the-store.md). The scenario allows a flat 30 s. Neither was changed, and no run of an earlier commit was completed.
+- `named-backups` 1540019743 at `6ba64e06`: a name was refused for a checkpoint that a save had just retired, and that a backup then gave back. The refusal was true, but the judge excuses it only until the put-back ends.
+- `relapses` 410488174 at `f863f90e`: a step failed 15 s after a cut, and 25.1 s after the last commit ahead of it. That keeps the promise, but the judge of time allows 25.
 
 ## Late calls
 
-- Later steps of other plans take up to half of a slow task's turns, so the earliest may end after 30 s beside short freezes. [That breaks no promise](what-the-bound-covers.md), but the judge of time fails it (`relapses` 310013210 and 620163049; [more](judging-the-time-bound.md)).
-- Steps ended after 33 to 111 s in seeds that were never traced. Some resembled a bug that has since been fixed (`relapses` 410054149, 410395049, 410436399 and 410488174 at `362d33d1`; [more](last-sweep-of-seeds.md)).
-  At `bd9afcac` all of those pass but 410488174. Its step failed 15 s after a cut and 25.1 s after the last commit ahead of it. That keeps the promise, but the judge of time allows 25.
+- Six small saves in 522 got `OutcomeUnknown` from [a store that only straggles](bugs/small_saves_fail_on_a_store_that_only_straggles.md), at a load of about 170. That was not traced.
 - On an overloaded machine, 24 calls ended after 30.0 to 35.5 s. Without the client's own pauses, one still took 30.2 s (turnover, seed 83; [the eighth check](promise-check-8.md)).
-
-## A checkpoint's number
-
 
 ## Errors that a recorded bug may explain
 
@@ -30,16 +25,10 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 ## Gaps in access and limits that the documents state
 
 - A task's tensors and heap can be read by its machine's other tasks, and forked workers share one address layout. So nothing would contain a flaw of memory safety ([more](waking-tasks-together.md)).
-- A user can take a task about a quarter past its memory limit. Warm starts, forks and saves on a slow store add up to five eighths, and an eighth for each further user ([more](one-account-of-a-tasks-memory.md#what-stays-outside-the-account)).
 - A user can fill a store that is smaller than `store_bytes`, which is 16 TiB with no quota. Each agent enforces an upload's size alone, with slack.
 - A user can pause others for about a second with a plan near the limits, tens of thousands of variables or a large rollback, and for a second a gigabyte with one huge batch.
 - TLS handshakes that succeed are not paced and count against no user. The port on which agents exchange tensors has no pacing at all.
-- A revoked user is let in again, with no report, if a backup is put back while the masters' log and every agent are lost. No record of the revocation is then left, so no test could pass ([more](known-gaps.md)).
 - Without TLS everyone is an operator. Checkpoints are not signed, so whoever can write to the store can undo a revocation.
-
-## Leads, seen once or twice or only read in the code
-
-- With a limit of 256 descriptors, one user's sessions failed another's save.
 
 ## Reasoned, or never tried
 

@@ -6,4 +6,6 @@
 
 **Fix.** An opening that is interrupted is made again, to drop the workspace. A second Ctrl-C still leaves it, as a kill does.
 
+**Cost.** If the leader is silent just then, the first Ctrl-C takes 25 s.
+
 **Test.** `test_ctrl_c_while_its_fork_is_opened_leaves_no_workspace` in `tests/client/test_evaluate_beside_changes.py`.
