@@ -5,7 +5,7 @@ All ran on one busy machine, with fresh seeds, at `4fbad071` or at the commit th
 | Test | Size | Failures |
 |---|---|---|
 | The simulator, all families | 100,000 seeds from 1530000000 | `reshards` 1530036506 was [a bug](bugs/wait_for_a_machine_is_left_out_of_a_calls_stalls.md). `flaky-stores` 1530065446 was [the judge of time](judging-the-time-bound.md) |
-| The same, at `6ba64e06` | SWEEP2 seeds from 1540000000 | `listings` 1540015977 was the judge of time. `quotas` 1540035231 is [an open bug](bugs/second_start_on_old_disks_shuts_out_a_session.md). `named-backups` 1540019743 [still fails](unshown-failures.md) |
+| The same, at `6ba64e06` | 100,000 seeds from 1540000000 | `listings` 1540015977 was the judge of time. `quotas` 1540035231 is [an open bug](bugs/second_start_on_old_disks_shuts_out_a_session.md). `named-backups` 1540019743 [still fails](unshown-failures.md) |
 | `scripts/remove-rules` | 34 removals | All are noticed. The rarest two fail 1 seed in 600 |
 | Nights of files, with a count for each row | 5,000 seeds | 3100980, in which every count was one. A merge had the very bytes of an earlier one that had been read, so it was rightly taken for that file. The test wants a refusal |
 | Nights of models, against NumPy | 400 seeds, and 200 at `44aa9a9b` | None. The last assertion, that the usual seeds evict keys, was left out |

@@ -9,6 +9,13 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 - `named-backups` 1540019743 at `6ba64e06`: a name was refused for a checkpoint that a save had just retired, and that a backup then gave back. The refusal was true, but the judge excuses it only until the put-back ends.
 - `relapses` 410488174 at `f863f90e`: a step failed 15 s after a cut, and 25.1 s after the last commit ahead of it. That keeps the promise, but the judge of time allows 25.
 
+## During a notice
+
+Neither lost a step, and each kept the agent for its whole notice.
+
+- A new variable with two copies gets its standbys on the machine that has notice, since only homes are checked.
+- A `move` of a shard that was 12 s into its rescue raised `Unavailable` after 24 s, in 2 runs of 2.
+
 ## Late calls
 
 - Six small saves in 522 got `OutcomeUnknown` from [a store that only straggles](bugs/small_saves_fail_on_a_store_that_only_straggles.md), at a load of about 170. That was not traced.

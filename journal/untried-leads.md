@@ -13,4 +13,4 @@ A test pass saw each of these once or twice, or only read it in the code. None h
 | PyTorch | A module cannot be loaded again after a forward pass has rebound a buffer. `sw.torch.load` takes a plain variable of the same name for its weight | `sw.evaluate` beside training may refuse a loader with more batches than its length |
 | Files | Seven of 79 random datasets failed a check of order. The three that were looked at had a window smaller than a batch. `session.export` and `stepwise convert` give poor errors for a bucket | |
 | Calls | A step got `OutcomeUnknown` with no fault, when its twin got `GraphError`. A warm start with no `TMPDIR` failed with another workspace's error. An interrupt at the start of a loop left tqdm's lock held | A long read across two failovers may fail |
-| Drains and masters | A repair beside a link of 1 Mbit/s left two shards on one copy for over 70 s. `--ready-file` was there just after another shard's only holder had frozen | A new variable's standby may go to a machine that has notice. Another cluster's master may pass as a newcomer if it is in the command's list. Beside many machines, one user can take all the connections that are left |
+| Drains and masters | A repair beside a link of 1 Mbit/s left two shards on one copy for over 70 s. `--ready-file` was there just after another shard's only holder had frozen | On tight tasks a hot shard may be cut and never moved. The slack for a step that has run may be missing under a new leader. A holder may come back after a recovery has shrunk its shard's size. Another cluster's master may pass as a newcomer if it is in the command's list. Beside many machines, one user can take all the connections that are left |

@@ -142,3 +142,18 @@ fn an_operators_request_that_comes_late_undoes_no_later_one() {
         assert!(settings(&world) == before && world.closed.contains(&given_up.connection));
     }
 }
+
+#[test]
+fn a_session_is_not_hung_up_on_for_a_setting_that_changed_before_it_opened() {
+    let mut world = World::new();
+    let [mut session, mut other] = [(); 2].map(|()| world.connection_of(None));
+    let drain = |is_drained| Request::Drain("machine-0".into(), is_drained);
+    assert_eq!(world.call(&mut other, drain(false)), Ok(Reply::Done));
+    let open = Request::Open(session.open.clone());
+    world.call(&mut session, open).unwrap();
+
+    let call = world.send(&mut session, drain(false));
+    world.pass(seconds(1));
+    assert!(!world.closed.contains(&session.connection));
+    assert_eq!(world.wait(&session, call), Ok(Reply::Done));
+}
