@@ -7,7 +7,6 @@ import os
 import resource
 import signal
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -27,8 +26,6 @@ def test_agents_keep_their_shards_while_the_certificate_has_expired():
         leader, agents = cluster.leader(), cluster.nodes("agent")
         run_command("credentials", secrets, "--renew", f"--days={1.5 / 86_400}")
         eventually(lambda: "Masters and agents: expired" in run_command("credentials", secrets, "--list"))
-        # A certificate is still accepted during the second in which it expires.
-        time.sleep(2)
         kill(cluster, leader.name)
         eventually(lambda: all("expired" in agent.log.read_text() for agent in agents))
 

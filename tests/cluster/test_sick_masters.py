@@ -95,6 +95,14 @@ def test_a_master_refuses_an_expired_certificate_once_its_clock_is_right(cluster
     assert page_status(cluster, late, "/metrics", "eve") is None, "the expired certificate was accepted"
 
 
+def test_a_certificate_is_refused_from_the_moment_that_it_is_listed_as_expired(cluster):
+    secrets, master = cluster.node_credentials.parent, cluster.masters[0]
+    eventually(lambda: page_status(cluster, master, "/metrics") == 200)
+    run_command("credentials", secrets, "--user=eve", f"--days={2 / 86400}")
+    eventually(lambda: "eve: expired" in run_command("credentials", secrets, "--list"))
+    assert {page_status(cluster, master, "/metrics", "eve") for _ in range(5)} == {None}
+
+
 def test_a_jump_of_its_clock_past_every_certificate_shuts_no_user_out(cluster, tmp_path):
     restart_with_fault(cluster, cluster.masters[0], "CLOCK_IS_AHEAD", tmp_path / "ahead")
     (tmp_path / "ahead").touch()

@@ -254,7 +254,9 @@ impl ClientCertVerifier for Keyring {
         now: UnixTime,
     ) -> Verified<ClientCertVerified> {
         let now = self.time_for(Some(std::slice::from_ref(leaf)), Duration::from_secs(now.as_secs()));
-        self.keys().clients.verify_client_cert(leaf, intermediates, UnixTime::since_unix_epoch(now))
+        // X.509 counts the second in which a certificate ends as valid, but its connection would have no time left.
+        let now = UnixTime::since_unix_epoch(now + Duration::from_secs(1));
+        self.keys().clients.verify_client_cert(leaf, intermediates, now)
     }
 
     check_signatures!();

@@ -48,7 +48,8 @@ def parquet(
         seed: Shuffles each epoch differently. With None, each replica reads its stretch in order.
         epochs: How many times to go through it, or None for ever. A step past the end fails.
         drop_remainder: Gives every batch the full size, by leaving out under one batch's worth an epoch.
-        window: How many consecutive rows a replica shuffles together. It holds two or three such windows.
+        window: How many consecutive rows a replica shuffles together, and at least its share of a batch.
+            It holds two or three such windows.
         order: With `"time"` the replicas go through the files together, in order of name, with `day=9`
             before `day=10`. A seed then shuffles only inside each window.
         only_new: Reads only the files that the workspace has not finished under this `name`.
