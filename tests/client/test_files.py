@@ -214,3 +214,8 @@ def test_a_local_cluster_that_had_tls_keeps_it(tmp_path):
         assert cluster.credentials is not None
         assert cluster.session("night").read("count") == 1
     assert json.loads((tmp_path / "cluster.json").read_text())["tls"]
+
+
+def test_an_export_to_a_bucket_is_refused_by_name():
+    with sw.serial() as session, pytest.raises(sw.InvalidRequest, match="only local files"):
+        session.export("s3://models/night.safetensors")

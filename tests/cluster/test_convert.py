@@ -152,3 +152,13 @@ def test_the_command_gives_several_files_one_schema_that_a_dataset_reads(tmp_pat
     )
     batch = sw.serial().compile(data.batch()).run()
     assert batch["price"].tolist() == [1, 2.5] and (batch["item"] == sw.data.hash_ids(["42", "b7"], 99)).all()
+
+
+@pytest.mark.parametrize("paths", [["s3://logs/day.csv", "out"], ["day.csv", "s3://logs/out"]])
+def test_a_bucket_is_refused_by_name(tmp_path, monkeypatch, capsys, paths):
+    monkeypatch.chdir(tmp_path)
+    Path("day.csv").write_text("a,b\n1,2\n")
+    with pytest.raises(SystemExit):
+        main(paths)
+    assert "only local files" in capsys.readouterr().err
+    assert [it.name for it in tmp_path.iterdir()] == ["day.csv"]

@@ -30,6 +30,8 @@ def write(
     path: str | os.PathLike[str], named: Mapping[str, VariableInfo], snapshot: Snapshot, progress: bool | None
 ) -> None:
     """The file appears only once it is whole and durable."""
+    if "://" in os.fspath(path):
+        raise InvalidRequest(f"{path} is an address, and session.export writes only local files")
     if "__metadata__" in named:
         raise InvalidRequest("safetensors reserves the name '__metadata__'")
     # The format allows no gaps, so this is how every tensor comes to be aligned.

@@ -215,6 +215,12 @@ def _undecodable(error: UnicodeError) -> str:
     return f"{error}. Say how it is encoded, such as with --encoding cp1252 or --encoding utf-16"
 
 
+def _local(text: str) -> Path:
+    if "://" in text:
+        raise argparse.ArgumentTypeError(f"{text} is an address, and only local files are converted")
+    return Path(text)
+
+
 def _character(text: str) -> str:
     if len(text := "\t" if text in ("tab", r"\t") else text) != 1:
         raise argparse.ArgumentTypeError("it is one character, or 'tab'")
@@ -224,8 +230,8 @@ def _character(text: str) -> str:
 def main(arguments: Sequence[str] | None = None) -> Any:
     parser = argparse.ArgumentParser("stepwise convert", description="Convert CSV or TSV files to Parquet.")
     add = parser.add_argument
-    add("inputs", nargs="+", type=Path, metavar="INPUT", help="a file, which may be compressed")
-    add("output", type=Path, metavar="OUTPUT", help="NAME.parquet, or a folder for a file from each input")
+    add("inputs", nargs="+", type=_local, metavar="INPUT", help="a file, which may be compressed")
+    add("output", type=_local, metavar="OUTPUT", help="NAME.parquet, or a folder for a file from each input")
     add("--delimiter", type=_character, help="by default, the one of , ; | and tab that the header has")
     add("--names", type=lambda text: text.split(","), metavar="A,B,C", help="for files with no header")
     add("--skip", type=int, default=0, metavar="N", help="lines to pass over at the top")
