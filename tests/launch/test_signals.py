@@ -110,6 +110,7 @@ def test_an_interrupted_command_keeps_its_cluster_until_it_has_saved(start, send
         ("{} | tee log", os.kill, signal.SIGINT),
         ("IGNORES_MORE=1 {} | tee log", os.kill, signal.SIGTERM),
         ("IGNORES_MORE=1 {} | tee log", os.kill, signal.SIGINT),
+        ("IGNORES_MORE=1 exec flock lock {}", os.killpg, signal.SIGINT),
         ("{} | cat | tee log", os.kill, signal.SIGTERM),
         ("exec > >(tee log); sleep 600 & {}; true", os.kill, signal.SIGINT),
         ("yes | {}", os.kill, signal.SIGTERM),

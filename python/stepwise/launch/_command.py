@@ -17,6 +17,8 @@ from typing import NamedTuple
 ECHO_SECONDS = 0.5
 """Signals this close together are one, sent both to the launcher and to its group."""
 POLL_SECONDS = 0.05
+SURVEY_SECONDS = 1
+"""How often it is noted which signals the running command's processes ignore."""
 SHELLS = frozenset({"sh", "bash", "dash", "ksh", "zsh"})
 FILTERS = frozenset({"tee", "cat", "grep", "sed", "awk", "gawk", "mawk"})
 """These only pass output on. Any other reader may be training, and must not see its data end early."""
@@ -60,26 +62,42 @@ def run(command: list[str], environment: dict[str, str]) -> int:
         subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as witness,
         subprocess.Popen(command, env=environment | {MARK: mark}) as process,
     ):
-        has_ended = False
+        before: dict[int, Member] = {}
+        has_ended, survey_at = False, 0.0
         while not heard and not has_ended:
             has_ended = process.poll() is not None
+            if time.monotonic() >= survey_at:
+                family, survey_at = family_of(process, mark), time.monotonic() + SURVEY_SECONDS
+                before = before if heard else family
             time.sleep(POLL_SECONDS)
         if heard:
             logging.warning("waiting for the command to end. Interrupt again to kill it")
             with contextlib.suppress(subprocess.TimeoutExpired):
                 witness.wait(ECHO_SECONDS)
-            see_out(process, mark, heard, has_reached_group=witness.returncode is not None)
+            see_out(process, mark, heard, before, has_reached_group=witness.returncode is not None)
         return process.wait()
 
 
 def see_out(
-    process: subprocess.Popen[bytes], mark: str, heard: list[tuple[float, int]], has_reached_group: bool
+    process: subprocess.Popen[bytes],
+    mark: str,
+    heard: list[tuple[float, int]],
+    before: dict[int, Member],
+    has_reached_group: bool,
 ) -> None:
-    """Passes the first signal on to those that lack it, and waits until none is left."""
+    """Passes the first signal on to those that lack it, and waits until none is left.
+
+    `before` is the command's processes as they were shortly before that signal.
+    """
     (first_at, number), family = heard[0], family_of(process, mark)
     untold, is_script = set(family), process.pid in family and family[process.pid].is_shell
     # One that has heard the signal may ignore it from then on, while it saves.
-    hearing = {pid for pid, member in family.items() if not member.ignores(number)}
+    hearing = {
+        pid
+        for pid, member in family.items()
+        if not member.ignores(number)
+        or not (before[pid].ignores(number) if pid in before else member.is_in_background())
+    }
 
     def listeners() -> list[Member]:
         return [member for pid, member in family.items() if pid in hearing or not member.ignores(number)]
