@@ -31,3 +31,7 @@ def test_a_large_read_does_not_unseat_a_leader_whose_own_link_is_thin(tmp_path, 
     monkeypatch.setenv("STEPWISE_LOG", "info")
     in_private_network("thin_masters.py", tmp_path)
     assert (tmp_path / "cluster/leader").read_text() == "kept", "the masters elected another leader"
+
+
+def test_a_rescue_goes_on_from_where_it_was_under_the_next_leader(tmp_path):
+    in_private_network("interrupted_rescue.py", tmp_path)

@@ -365,7 +365,12 @@ impl AgentProcess {
                 self.delays.note_sent(*task, message);
             }
             match output {
-                AgentOutput::Leader(report) => self.report(report),
+                AgentOutput::Leader(report) => {
+                    if matches!(report, Report::Backlog(..)) {
+                        self.notice.note_backlog();
+                    }
+                    self.report(report)
+                }
                 AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)) => {
                     if let Some(transfer) = self.send_queues.admit(peer, transfer, self.mesh.backlog(peer.0))
                     {

@@ -10,7 +10,7 @@ use signal_hook::consts::SIGTERM;
 use stepwise_protocol::control::{Backlog, Report};
 
 /// An agent that has been given notice waits no longer than this for a leader, times the cluster's slack. The whole cluster is
-/// most likely being stopped.
+/// most likely being stopped. That does not hold if shards were on their way off it, which the next leader will go on with.
 const LEADER_AWAITED: Duration = Duration::from_secs(3);
 
 pub(super) struct Notice {
@@ -20,6 +20,8 @@ pub(super) struct Notice {
     reminded_at: Option<Instant>,
     /// When the agent last had a leader, if it ever has.
     led_at: Option<Instant>,
+    /// Whether a task has said that it is sending shards away.
+    has_sent_shards: bool,
     ready_file: Option<PathBuf>,
     is_ready: bool,
 }
@@ -43,6 +45,7 @@ impl Notice {
             given_at: None,
             reminded_at: None,
             led_at: None,
+            has_sent_shards: false,
             ready_file,
             is_ready: false,
         })
@@ -76,10 +79,16 @@ impl Notice {
         })
     }
 
+    /// A task has said that it is sending shards away.
+    pub fn note_backlog(&mut self) {
+        self.has_sent_shards = true;
+    }
+
     /// Whether the agent must stop without the leader's word.
     pub fn is_over(&mut self, now: Instant, has_leader: bool, slack: u32) -> bool {
         self.led_at = has_leader.then_some(now).or(self.led_at);
-        let is_leaderless = self.led_at.is_none_or(|at| now - at >= LEADER_AWAITED * slack);
+        let is_leaderless =
+            !self.has_sent_shards && self.led_at.is_none_or(|at| now - at >= LEADER_AWAITED * slack);
         let is_over = self.given_at.is_some_and(|at| is_leaderless || now - at >= self.length);
         if is_over {
             tracing::warn!(has_leader, "stopping, though the machine may not be drained");

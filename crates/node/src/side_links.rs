@@ -91,7 +91,7 @@ impl SideLinks {
         self.inlet.clone()
     }
 
-    /// Follows a welcome from a leader, which no stream outlasts.
+    /// Follows a welcome from a leader, under which any copy goes on as a new stream.
     pub fn identify(&mut self, own: MachineId) {
         self.own = own;
         self.peers.clear();
@@ -238,7 +238,14 @@ mod tests {
             messages.retyped::<PeerMessage>().recv().await.unwrap();
         });
         let tensors = vec![Tensor::zeros(DType::Bool, &[LEAST_PIECE_BYTES]).unwrap()];
-        let piece = StreamMessage::Piece { stream, tensors, number: 0, ends_pass: false, exact: None };
+        let piece = StreamMessage::Piece {
+            stream,
+            tensors,
+            number: 0,
+            ends_pass: false,
+            exact: None,
+            is_rescue: false,
+        };
         let is_taken = |links: &mut SideLinks| {
             links.offer(peer, PeerMessage::Stream((2, 3), piece.clone()), &Handle::current()).is_none()
         };

@@ -89,6 +89,8 @@ pub enum Probe {
     StandbyReloadedWithoutHome,
     /// A copy that had been given up was sent only the rows that it had missed.
     CopyCaughtUpOnChangedRows,
+    /// A new copy went on from where an earlier leader's stream had left it.
+    CopyResumed,
     /// A copy that had been given up had missed no step, and became a standby again.
     CopyReinstated,
     /// A copy that was on a compute task only for want of any other was made again on a parameter task.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use stepwise_tensor::prefetch_end;
 
-/// In a large shard, a mark stands for at least this many bytes. A shard has up to eight bitmaps, so they take an eighth of it at most.
+/// In a large shard, a mark stands for at least this many bytes. A shard has up to nine bitmaps, so they take a seventh of it at most.
 const LEAST_MARKED_BYTES: usize = 8;
 /// A shard of up to this many rows has a mark for each, however narrow they are.
 const MOST_SINGLY_MARKED_ROWS: usize = 4096;

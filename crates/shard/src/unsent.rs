@@ -2,6 +2,7 @@
 //!
 //! A row is marked whenever it changes, even back, and unmarked when it is sent. So whenever no row is marked,
 //! the receiver has exactly the newest version. No version is pinned, and nothing is kept but the marks.
+//! A later stream can go on from one that was interrupted, by marking again the rows of the batches that never arrived.
 
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{StreamId, Version};
@@ -15,8 +16,28 @@ pub(super) struct Unsent {
     stream: StreamId,
     pub(super) rows: Bitmap,
     is_in_first_pass: bool,
+    /// How many batches the earlier passes had. All have arrived.
+    earlier_batches: usize,
+    /// The row from which each batch of this pass was taken.
+    starts: Vec<usize>,
+    /// The rows of those batches.
+    taken: Bitmap,
     /// What a pass over a sparse shard sends, and its version unless it is partly written.
     packing: Option<(Tensor, Option<Version>)>,
+}
+
+impl Unsent {
+    fn new(stream: StreamId, rows: Bitmap) -> Self {
+        let (taken, starts) = (rows.cleared(), Vec::new());
+        Self { stream, rows, is_in_first_pass: true, earlier_batches: 0, starts, taken, packing: None }
+    }
+
+    /// What a receiver lacks that has had so many of the first batches, of a shard of this `length`.
+    fn rows_after(mut self, batches: usize, length: usize) -> Option<Bitmap> {
+        let missing = self.starts.get(batches.checked_sub(self.earlier_batches)?..)?;
+        self.rows.include_range(&self.taken, missing.first().map_or(length, |&start| start)..length);
+        Some(self.rows)
+    }
 }
 
 /// Some of the newest version's rows.
@@ -45,7 +66,17 @@ impl Shard {
             }
             None => rows.set_all(),
         }
-        self.unsent = Some(Unsent { stream, rows, is_in_first_pass: true, packing: None });
+        self.unsent = Some(Unsent::new(stream, rows));
+    }
+
+    /// Starts a stream to a receiver that has had so many of the first batches of some earlier ones. False, with no stream open,
+    /// unless the last to be open here is among those.
+    pub fn resume_stream(&mut self, stream: StreamId, progress: &[(StreamId, usize)]) -> bool {
+        self.unsent = self.unsent.take().filter(|_| self.sparse_rows.is_none()).and_then(|last| {
+            let &(_, batches) = progress.iter().find(|(earlier, _)| *earlier == last.stream)?;
+            Some(Unsent::new(stream, last.rows_after(batches, self.value.rows())?))
+        });
+        Probe::CopyResumed.hit_if(self.unsent.is_some())
     }
 
     /// Stops marking rows for a stream, or for any.
@@ -80,6 +111,13 @@ impl Shard {
             Some((run, next)) => (Some(run), (Vec::new(), next)),
             None => (None, unsent.rows.take(start, bytes.div_ceil(width + size_of::<i64>()))),
         };
+        if start == 0 && !unsent.starts.is_empty() {
+            unsent.earlier_batches += std::mem::take(&mut unsent.starts).len();
+            unsent.taken = unsent.taken.cleared();
+        }
+        unsent.starts.push(start);
+        unsent.taken.set_range(run.clone().unwrap_or_default());
+        unsent.taken.set_each(&rows);
         let exact =
             (next.is_none() && unsent.rows.is_clear() && !self.is_partly_written).then_some(self.head);
         let is_of_first_pass = unsent.is_in_first_pass;

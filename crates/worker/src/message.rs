@@ -18,7 +18,7 @@ use stepwise_trace::Timeline;
 pub enum ToTask {
     /// Where checkpoints go.
     Store(String, Option<StoreIdentity>),
-    /// The leader is gone: drop plans, steps and chores, but no shard, nor what has been loaded or saved of one.
+    /// The leader is gone: drop plans, steps and chores, but no shard, nor what has been loaded, saved or copied of one.
     /// Answered by [`FromTask::Reset`].
     Reset,
     /// An epoch starts, and these are the task's shards in it, each at its last committed version.
@@ -90,6 +90,8 @@ pub enum FromTask {
     Backlog(stepwise_protocol::control::Backlog),
     /// What some of its sparse shards now store, in bytes.
     Occupancy(WorkspaceId, Vec<(ShardId, u64)>),
+    /// What it was sending under the last leader. It answers a [`ToTask::Store`].
+    UnfinishedCopies(Vec<stepwise_protocol::control::UnfinishedCopy>),
 }
 
 /// From one agent to another.
@@ -145,6 +147,10 @@ pub enum StreamMessage {
         opens: bool,
         /// The committed version that the receiver had before the stream, if it had any.
         base: Option<Version>,
+        /// The interrupted streams that the receiver goes on from, and how many pieces of each had come without a gap, over all its passes.
+        /// There are several if the later ones brought nothing, since the sender may never have heard of those.
+        #[serde(default)]
+        resumes: Vec<(StreamId, usize)>,
     },
     /// The parts of a [`stepwise_shard::RowBatch`].
     Piece {
@@ -158,6 +164,9 @@ pub enum StreamMessage {
         ends_pass: bool,
         /// The version that the receiver now has, if it has one, and the one that the marks go back to.
         exact: Option<(Version, Version)>,
+        /// Whether the sender's machine has been given notice.
+        #[serde(default)]
+        is_rescue: bool,
     },
     /// The task no longer has the shard, or the stream.
     Refusal(StreamId),

@@ -48,6 +48,11 @@ impl Notice {
         self.late = (unsent > sendable).then(|| (self.late.map_or(now, |(first, _)| first), now));
     }
 
+    /// Its shards had set out before it last joined, and steps may have been held back already.
+    pub fn note_interruption(&mut self) {
+        self.is_tight = true;
+    }
+
     /// Whether steps must neither use its link nor change its rows any more. That lasts, since one step can change them all.
     pub fn is_tight(&self) -> bool {
         self.is_tight

@@ -58,6 +58,7 @@ impl Coordinator {
                     notice.note_backlog(task, backlog, self.cx.now);
                 }
             }
+            Report::UnfinishedCopies(copies) => self.note_unfinished_copies(machine, copies),
             Report::AwaitsReadiness => self.cx.members.machines[machine.index()].awaits_readiness = true,
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::Relayed(heartbeats) => self.relayed(machine, heartbeats),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stepwise_ledger::{MachineEntry, Presence};
 use stepwise_program::MachineId;
-use stepwise_protocol::control::Command;
+use stepwise_protocol::control::{Command, UnfinishedCopy};
 
 use crate::Coordinator;
 use crate::cluster::members::Machine;
@@ -23,6 +23,15 @@ impl Coordinator {
                 "a machine has been given notice"
             );
             self.note_growth(id);
+        }
+    }
+
+    /// Has the rescues that had begun before a machine last joined go on to the same tasks.
+    pub(super) fn note_unfinished_copies(&mut self, id: MachineId, copies: Vec<UnfinishedCopy>) {
+        let Some(notice) = &mut self.cx.members.machines[id.index()].notice else { return };
+        notice.note_interruption();
+        for UnfinishedCopy { workspace, shard, to } in copies {
+            self.visit(workspace, |workspace, cx| workspace.note_unfinished_rescue(cx, shard, to));
         }
     }
 

@@ -81,7 +81,8 @@ impl Plans {
         }
         let held = bindings.iter().zip(homes.iter().zip(standbys)).filter(|(bound, _)| bound.is_none());
         let new: Vec<_> = declarations.into_iter().zip(held.map(|(_, held)| held)).collect();
-        let mut machines = new.iter().flat_map(|(_, (homes, _))| *homes).map(|home| home.machine);
+        let holders = new.iter().flat_map(|(_, (homes, standbys))| standbys.iter().flatten().chain(*homes));
+        let mut machines = holders.map(|task| task.machine);
         if let Some(leaver) = machines.find(|&machine| cx.members.notice(machine).is_some()) {
             self.leaver = Some(leaver);
             return false;

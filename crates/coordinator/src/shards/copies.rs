@@ -328,14 +328,16 @@ impl Shards {
         shard: ShardId,
         holders: &[TaskId],
     ) -> Option<Vec<TaskId>> {
+        let entry = &cx.metadata(self.id).catalog[&shard.variable];
         let destination = self.moves.destinations.get(&shard).copied();
+        let destination =
+            destination.filter(|task| holders.contains(task) || !is_rescued(cx, entry, holders));
         if self.streams.has(shard)
             || !holders.iter().all(|&task| self.is_sound(cx, shard, task))
             || destination.is_some_and(|task| !holders.contains(&task))
         {
             return None;
         }
-        let entry = &cx.metadata(self.id).catalog[&shard.variable];
         let layout = sites.layout(entry, shard.index, holders);
         let mut kept = layout.kept(destination, self.moves.standbys.get(&shard).copied());
         let home = destination.unwrap_or_else(|| {
@@ -383,6 +385,12 @@ impl Shards {
 
 fn has_draining_holder(cx: &Context, entry: &Entry, shard: u32) -> bool {
     entry.holders(shard).any(|task| cx.is_draining(task.machine))
+}
+
+/// Whether a shard's home is on a machine that has been given notice, and it has all its copies on machines that stay.
+pub(super) fn is_rescued(cx: &Context, entry: &Entry, holders: &[TaskId]) -> bool {
+    cx.members.notice(holders[0].machine).is_some()
+        && holders.iter().filter(|task| !cx.is_draining(task.machine)).count() >= entry.copies as usize
 }
 
 /// Whether a machine's shards should move to others.

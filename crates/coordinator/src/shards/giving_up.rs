@@ -12,7 +12,7 @@ use stepwise_protocol::ShardId;
 use super::Shards;
 use super::copies::Needs;
 use super::layout::Danger;
-use super::streams::Stream;
+use super::streams::{Stream, Streams};
 use crate::cluster::notices::Notice;
 use crate::context::Context;
 
@@ -30,6 +30,8 @@ impl Shards {
     pub(super) fn give_up_futile_streams(&mut self, cx: &mut Context, needs: &Needs) {
         self.drop_failed_streams(cx);
         self.streams.rerouted.retain(|&machine| cx.members.notice(machine).is_some());
+        let Streams { unfinished, open, .. } = &mut self.streams;
+        unfinished.retain(|shard, &mut (_, until)| cx.now < until && !open.contains_key(shard));
         let is_tight = |stream| notice_of(cx, stream).is_some_and(Notice::is_tight);
         self.streams.are_short_of_time = self.streams.open.values().any(is_tight);
         if self.streams.are_short_of_time {

@@ -11,7 +11,7 @@ use stepwise_protocol::coverage::{Probe, count_work};
 use stepwise_protocol::{ShardId, VariableId};
 
 use super::Shards;
-use super::copies::Needs;
+use super::copies::{Needs, is_rescued};
 use super::former_layout::Shift;
 use super::layout::{Danger, Transfer, level};
 use super::sites::Sites;
@@ -120,9 +120,15 @@ impl Shards {
         for (shard, entry) in sites.shards() {
             holders.clear();
             holders.extend(entry.holders(shard.index));
-            let asked = self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
-            let destination = asked.filter(|task| !holders.contains(task));
             let danger = sites.layout(entry, shard.index, &holders).danger();
+            if danger != Some(Danger::Doomed) {
+                self.streams.unfinished.remove(&shard);
+            }
+            let asked = self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
+            // Rule: a rescue that has set out is finished before any move, which then starts from the new home.
+            let is_in_rescue =
+                self.streams.unfinished.contains_key(&shard) || is_rescued(cx, entry, &holders);
+            let destination = asked.filter(|task| !holders.contains(task) && !is_in_rescue);
             // A doomed shard has no time to find out whether the machine that has just failed it is well again.
             let lagging = self.copies.lagging.found(cx, state, shard).filter(|copy| {
                 cx.is_good_host(copy.task)
@@ -189,6 +195,7 @@ impl Shards {
         preferred.tasks.retain(|task| !self.streams.shuns(task.id.machine, cx.now));
         let mut placed = Vec::new();
         for (danger, shards) in flawed {
+            let shards = self.place_unfinished(cx, needs, shards, &mut placed);
             let left = self.place_among(cx, (preferred.clone(), &steps), danger, shards, &mut placed);
             // Shards whose homes reach the same machines have the same choice.
             let mut by_reach = BTreeMap::<Vec<_>, Vec<_>>::new();
@@ -203,6 +210,31 @@ impl Shards {
         }
         self.reconciler.searched_in_vain = placed.is_empty().then_some((cx.now, cx.members.growth));
         placed
+    }
+
+    /// Places the doomed shards that some task has a part of already, on that task. Gives the other shards.
+    fn place_unfinished(
+        &mut self,
+        cx: &Context,
+        needs: &Needs,
+        shards: Vec<ShardId>,
+        placed: &mut Vec<(Danger, ShardId, TaskId)>,
+    ) -> Vec<ShardId> {
+        let (mut by_ends, mut left) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for shard in shards {
+            let home = cx.metadata(self.id).catalog[&shard.variable].homes[shard.index as usize];
+            match self.streams.unfinished.get(&shard) {
+                Some(&(to, _)) => by_ends.entry((home.machine, to)).or_default().push(shard),
+                None => left.push(shard),
+            }
+        }
+        for ((from, to), shards) in by_ends {
+            let cut_off = Vec::from_iter(cx.members.cut_from(from));
+            let mut hosts = self.last_resorts(cx, needs, Danger::Doomed, &cut_off);
+            hosts.tasks.retain(|task| task.id == to);
+            left.extend(self.place_among(cx, (hosts, &StepRoom::default()), Danger::Doomed, shards, placed));
+        }
+        left
     }
 
     pub(super) fn leaving_room(&self, cx: &Context, hosts: Cluster, steps: &StepRoom) -> Cluster {

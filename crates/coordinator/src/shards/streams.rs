@@ -31,6 +31,8 @@ const MOST_STREAMS: usize = 1024;
 const SLOW_DESTINATION: (Duration, f64) = (Duration::from_secs(5), 10.0);
 /// After a stream fails, no other starts for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How long steps wait for a stream to take up a rescue that an earlier leader had begun, times the cluster's slack.
+const RESUMPTION_AWAITED: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct Streams {
@@ -45,6 +47,8 @@ pub(super) struct Streams {
     pub are_short_of_time: bool,
     /// The machines whose doomed shards have been sent elsewhere for being late, during their present notices.
     pub rerouted: BTreeSet<MachineId>,
+    /// The rescues that an earlier leader had begun: the task that has some of each shard, and until when it is preferred.
+    pub unfinished: BTreeMap<ShardId, (TaskId, Duration)>,
     /// The last ticket before the newest copies were made. They cannot answer for an earlier pin.
     pub sealed_at: Ticket,
 }
@@ -190,9 +194,10 @@ impl Streams {
         }
     }
 
-    /// Gives up a shard's stream if it goes to this task.
+    /// Gives up a shard's stream if it goes to this task, and is no rescue.
     pub fn cancel_if_to(&mut self, shard: ShardId, to: TaskId) {
-        if let Some(stream) = self.open.get_mut(&shard).filter(|stream| stream.to == to) {
+        if let Some(stream) = self.open.get_mut(&shard).filter(|it| it.to == to && it.danger > Danger::Doomed)
+        {
             stream.failure = Some(ChoreError::Gone);
         }
     }
@@ -227,7 +232,12 @@ impl Streams {
 impl Shards {
     /// Whether no step may be launched, because new copies are being made exact, or would otherwise be too late.
     pub fn holds_steps_back(&self) -> bool {
-        self.streams.hold_steps() || self.streams.are_short_of_time && !self.streams.is_idle()
+        self.streams.hold_steps() || self.is_short_of_time()
+    }
+
+    /// Whether a rescue may not end within its notice.
+    pub fn is_short_of_time(&self) -> bool {
+        self.streams.are_short_of_time && !self.streams.is_idle() || !self.streams.unfinished.is_empty()
     }
 
     /// Whether a shard is on its way off a machine that has been given notice, and has no other copy.
@@ -235,6 +245,12 @@ impl Shards {
     /// Rule: no client's call makes such a stream begin again.
     pub fn is_rescuing(&self) -> bool {
         self.streams.open.values().any(|stream| stream.danger == Danger::Doomed)
+            || !self.streams.unfinished.is_empty()
+    }
+
+    /// Notes that a machine with notice was sending a shard to this task under an earlier leader.
+    pub fn note_unfinished_rescue(&mut self, cx: &Context, shard: ShardId, to: TaskId) {
+        self.streams.unfinished.insert(shard, (to, cx.now + RESUMPTION_AWAITED * cx.slack().factor()));
     }
 
     pub(super) fn open_stream(&mut self, cx: &mut Context, shard: ShardId, to: TaskId, danger: Danger) {

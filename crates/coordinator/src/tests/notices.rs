@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use stepwise_graph::Constraint;
-use stepwise_program::{MachineId, Placer};
+use stepwise_program::{MachineId, Placer, TaskId};
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::client::{CompiledId, Move, Reply, Request};
-use stepwise_protocol::control::{Backlog, Join, Report};
+use stepwise_protocol::control::{Backlog, Join, Report, UnfinishedCopy};
 use stepwise_tensor::Tensor;
 
 use super::remedies::Job;
@@ -97,6 +97,89 @@ fn a_shard_goes_elsewhere_if_it_would_arrive_too_late_and_not_otherwise() {
     expect_released(&mut world);
 }
 
+/// Another leader is elected, and hears that the first machine was sending its shard to this one.
+fn elect_during_rescue(world: &mut World, to: usize) {
+    let order = [OTHER, THIRD].iter().find_map(|&it| world.agents[it].passes.as_mut()?.pop()).unwrap();
+    let to = TaskId { machine: MachineId(to as u32), index: 0 };
+    let copy = UnfinishedCopy { workspace: order.workspace, shard: order.shard, to };
+    world.agents[PARAMETER].news = vec![Report::Leaving, Report::UnfinishedCopies(vec![copy])];
+    [OTHER, THIRD].into_iter().for_each(|machine| world.agents[machine].passes = Some(Vec::new()));
+    world.elect();
+}
+
+fn move_to(machine: usize) -> Request {
+    Request::Move(Move { shards: vec![("v".into(), 0)], to: Some(format!("machine-{machine}")) })
+}
+
+#[test]
+fn a_new_leader_goes_on_with_a_rescue_where_it_was_going_before_any_step_or_move() {
+    for ([to, other], is_moved) in [([OTHER, THIRD], false), ([THIRD, OTHER], false), ([OTHER, THIRD], true)]
+    {
+        let (mut world, mut client) = trained(3, 1);
+        set_out(&mut world);
+        // The leader cannot open a stream until this has come.
+        world.agents[other].stalled = Some(Vec::new());
+        elect_during_rescue(&mut world, to);
+        world.open(&mut client).unwrap();
+        let step = Box::new(adding_with_copies("v", Tensor::scalar(0i64), 4, 1));
+        world.send(&mut client, Request::Compile(CompiledId(0), step, Placer::Wide));
+        let mut calls = vec![world.submit(&mut client, "b")];
+        calls.extend(is_moved.then(|| world.send(&mut client, move_to(other))));
+        world.pass(seconds(1) / 2);
+        world.wake(other);
+        world.pass(seconds(8));
+        assert!(is_receiving(&world, to) && !is_receiving(&world, other));
+        assert_eq!(world.reply(&client, calls[0]), None);
+        world.release_passes(to);
+        expect_released(&mut world);
+        world.release_passes(other);
+        calls.into_iter().for_each(|call| _ = world.wait(&client, call).unwrap());
+    }
+}
+
+#[test]
+fn a_new_leader_sends_a_shard_elsewhere_if_its_destination_has_gone() {
+    let (mut world, _) = trained(3, 1);
+    let chosen = set_out(&mut world);
+    world.agents[chosen].connection = None;
+    elect_during_rescue(&mut world, chosen);
+    world.release_passes(OTHER + THIRD - chosen);
+    world.pass(seconds(1));
+    expect_released(&mut world);
+}
+
+#[test]
+fn a_move_during_a_rescue_starts_from_the_new_home() {
+    let (mut world, mut client) = trained(3, 1);
+    let chosen = set_out(&mut world);
+    let other = OTHER + THIRD - chosen;
+    world.agents[other].passes = Some(Vec::new());
+    let call = world.send(&mut client, move_to(other));
+    world.pass(seconds(1));
+    world.release_passes(chosen);
+    expect_released(&mut world);
+    world.disconnect(PARAMETER);
+    world.release_passes(other);
+    assert_eq!(world.wait(&client, call), Ok(Reply::Done));
+}
+
+#[test]
+fn no_new_variable_has_a_standby_on_a_machine_that_has_been_given_notice() {
+    let (mut world, mut client) = trained(2, 1);
+    world.join(COMPUTE);
+    [OTHER, COMPUTE].into_iter().for_each(|machine| world.agents[machine].passes = Some(Vec::new()));
+    world.report(PARAMETER, Report::Leaving);
+    world.pass(seconds(2));
+    let step = Box::new(adding_with_copies("new", Tensor::scalar(0i64), 4, 2));
+    let call = world.send(&mut client, Request::Compile(CompiledId(1), step, Placer::Wide));
+    world.pass(seconds(5));
+    let holders = world.ledger.copies().flat_map(|it| it.holders).filter(|(name, _)| *name == "machine-0");
+    assert_eq!(holders.count(), 1);
+    [OTHER, COMPUTE].into_iter().for_each(|machine| world.release_passes(machine));
+    expect_released(&mut world);
+    world.wait(&client, call).unwrap();
+}
+
 #[test]
 fn a_reshard_or_a_restore_waits_for_a_shard_that_is_getting_away() {
     // A reshard's save may have begun before the notice.
@@ -133,6 +216,29 @@ fn the_end_of_a_growth_is_not_even_looked_at_while_a_shard_is_getting_away() {
     world.release_passes(chosen);
     world.wait(&client, call).unwrap_err();
     expect_released(&mut world);
+}
+
+#[test]
+fn no_save_waits_behind_a_growth_or_a_reshard_for_a_rescue_that_may_be_late() {
+    for is_growth in [true, false] {
+        let (mut world, mut client) = trained(3, 1);
+        let other = Box::new(adding_with_copies("other", Tensor::scalar(0i64), 4, 1));
+        world.call(&mut client, Request::Compile(CompiledId(1), other, Placer::Wide)).unwrap();
+        let mut saver = world.stranger("saver", None);
+        world.open(&mut saver).unwrap();
+        world.saves = Some(Vec::new());
+        let reshard =
+            (!is_growth).then(|| world.send(&mut client, Request::Reshard(vec![("other".into(), 4)])));
+        set_out(&mut world);
+        let growth = Request::Replace("none".into(), vec![("other".into(), "absent".into())]);
+        let call = reshard.unwrap_or_else(|| world.send(&mut client, growth));
+        world.release_saves();
+        need(&mut world, 0.9, seconds(2));
+        assert_eq!(world.reply(&client, call), None);
+        let save = world.send(&mut saver, Request::Save);
+        world.pass(seconds(2));
+        assert!(matches!(world.reply(&saver, save), Some(Ok(Reply::Saved(_)))));
+    }
 }
 
 #[test]

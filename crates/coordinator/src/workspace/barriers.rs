@@ -33,16 +33,12 @@ impl Workspace {
     /// A variable cannot be dropped from under a save, nor the workspace from under the answers to its steps.
     ///
     /// Rule: no save begins while a variable's drop is waiting, or saves that overlap would starve it. They do pass one that
-    /// waits for a step, and ordinary saves pass one that waits for a full save.
+    /// waits for a step or a rescue, and ordinary saves pass one that waits for a full save.
     pub(super) fn can_perform(&self, cx: &Context, request: &Request) -> bool {
         match request {
             _ if !cx.may_work(self.id) => false,
             _ if self.gives_way_to_step(cx, request) => false,
-            Request::Reshard(_) | Request::Restore(_) | Request::RestoreOnto(..) | Request::Replace(..)
-                if self.shards.is_rescuing() =>
-            {
-                false
-            }
+            _ if self.awaits_rescue(request) => false,
             Request::DropVariable(_) | Request::Replace(..) => {
                 !self.removed_by(cx, request).into_iter().any(|id| self.snapshots.is_saving(id))
             }
@@ -63,8 +59,16 @@ impl Workspace {
         self.steps.is_barrier_waiting(|it| {
             matches!(it, Request::DropVariable(_) | Request::Replace(..))
                 && !self.is_drop_behind_step(cx, it)
+                && !self.awaits_rescue(it)
                 && (with_full_saves || !awaits_full_save(it))
         })
+    }
+
+    /// Whether a barrier would make a shard set out again that is leaving a machine with notice.
+    fn awaits_rescue(&self, request: &Request) -> bool {
+        use Request::{Replace, Reshard, Restore, RestoreOnto};
+        matches!(request, Reshard(_) | Restore(_) | RestoreOnto(..) | Replace(..))
+            && self.shards.is_rescuing()
     }
 
     /// Whether a barrier waits for a running step that it would restart once more.

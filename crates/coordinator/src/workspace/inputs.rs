@@ -234,6 +234,10 @@ impl Workspace {
         }
     }
 
+    pub fn note_unfinished_rescue(&mut self, cx: &Context, shard: ShardId, to: TaskId) {
+        self.shards.note_unfinished_rescue(cx, shard, to);
+    }
+
     /// Takes in which of its shards a task lacks.
     pub fn note_missing_shards(&mut self, cx: &mut Context, task: TaskId, epoch: Epoch, missing: &[ShardId]) {
         if epoch != cx.state(self.id).epoch {

@@ -249,11 +249,20 @@ impl Workspace {
         cx: &mut Context,
         WrittenReshard { written, counts }: WrittenReshard,
     ) -> Option<Result<Reply, Error>> {
+        // Rule: no save waits for a rescue that may be too late. It could keep the steps that would then be lost.
+        let is_in_the_way = self.shards.is_short_of_time() && self.snapshots.save_callers().nth(1).is_some();
         if self.shards.has_successors_on_notice(cx) {
             // That gives them up, and they are placed afresh.
             self.end_epoch(cx);
         }
-        let progress = self.shards.advance_reshard(cx, &written, &counts).and_then(|stage| {
+        let stage = if is_in_the_way {
+            let why =
+                "the reshard was waiting for a machine that has been given notice, and gave way to a save";
+            Err(Wait::Hopeless(Error::Unavailable(why.into())))
+        } else {
+            self.shards.advance_reshard(cx, &written, &counts)
+        };
+        let progress = stage.and_then(|stage| {
             let ReshardStage::Placed(divisions) = stage else { return Ok(()) };
             let progress = if divisions.is_empty() { Ok(()) } else { Err(Wait::Busy) };
             self.steps.note_yielding();

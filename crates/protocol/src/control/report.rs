@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stepwise_program::MachineId;
+use stepwise_program::{MachineId, TaskId};
 use stepwise_tensor::Tensor;
 
 use super::chores::{ChoreError, ChoreOutput};
@@ -104,6 +104,19 @@ pub enum Report {
     Backlog(u16, Backlog),
     /// What some of this task's sparse shards now store, in bytes.
     Occupancy(u16, WorkspaceId, Vec<(ShardId, u64)>),
+    /// The new copies that a task was sending when the last connection ended. It precedes that task's first [`Report::Holding`].
+    UnfinishedCopies(Vec<UnfinishedCopy>),
+}
+
+/// A copy that is likely to go on from where it was, if a stream is soon opened to the same task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnfinishedCopy {
+    /// The workspace.
+    pub workspace: WorkspaceId,
+    /// The shard.
+    pub shard: ShardId,
+    /// The task that was receiving it.
+    pub to: TaskId,
 }
 
 /// What a task has yet to send to new copies before its machine stops.

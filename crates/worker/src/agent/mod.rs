@@ -381,6 +381,7 @@ impl Agent {
             FromTask::Loading(chore, thousandths) => Report::Loading(chore, thousandths),
             FromTask::Occupancy(workspace, shards) => Report::Occupancy(index, workspace, shards),
             FromTask::Backlog(backlog) => Report::Backlog(index, backlog),
+            FromTask::UnfinishedCopies(copies) => Report::UnfinishedCopies(copies),
             FromTask::Saving(chore, progress) => Report::Saving(chore, progress),
             FromTask::Chore(chore, outcome) => self.depot.chore_ended(chore, outcome),
             FromTask::Rows(chore, mut rows) => {

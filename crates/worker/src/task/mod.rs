@@ -8,10 +8,13 @@ mod load;
 mod occupancy;
 mod reads;
 mod resplit;
+#[cfg(test)]
+mod resume_tests;
 mod save;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod unfinished;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -183,6 +186,10 @@ impl Task {
             ToTask::Store(store, identity) => {
                 self.outputs.push(TaskOutput::UseStore(store));
                 self.expect_store(identity);
+                let copies = self.streams.unfinished.meet_leader(self.now());
+                if !copies.is_empty() {
+                    self.outputs.push(TaskOutput::Agent(FromTask::UnfinishedCopies(copies)));
+                }
             }
             ToTask::Reset => {
                 // What is held is from the lost leader, and must be dealt with before the answer.
@@ -192,9 +199,8 @@ impl Task {
                 self.executor.reset();
                 self.chores.reset();
                 self.reads.clear();
-                self.streams.clear();
+                self.streams.interrupt();
                 self.uploads.keep_only(|_| false);
-                self.shards.values_mut().for_each(|shard| shard.close_stream(None));
                 self.outputs.push(TaskOutput::Agent(FromTask::Reset));
             }
             ToTask::Enter(workspace, epoch, shards) => self.enter(workspace, epoch, shards),
@@ -254,15 +260,18 @@ impl Task {
             .next_due()
             .into_iter()
             .chain(self.chores.next_review())
+            .chain(self.streams.unfinished.expires_at)
             .min()
             .map(|due| due.saturating_sub(self.now()))
     }
 
     /// Writes again those parts of small saves that the store is late with, and begins the saves and imports that wait behind others' late writes.
+    /// It also drops the unfinished copies that no leader has gone on with.
     pub fn pass_late_writes(&mut self) {
         if self.late_write_delay() != Some(Duration::ZERO) {
             return;
         }
+        self.streams.unfinished.expire(self.now(), &mut self.shards);
         self.chores.begin_overdue(self.now(), &self.shards, &self.executor);
         self.late_writes.keep_only(|id| self.chores.is_for_small_save(id));
         let repeats = self.late_writes.repeat(self.now(), |first| {
@@ -448,8 +457,8 @@ impl Task {
                 self.outputs.push(self.streams.begin_pass(shard, (pass, order.id, order.version), base))
             }
             Chore::CloseStream(stream) => {
-                self.streams.abandon(stream);
-                self.shards.get_mut(&shard).into_iter().for_each(|shard| shard.close_stream(Some(stream)));
+                let now = self.now();
+                self.streams.close((shard, stream), &mut self.shards, now);
             }
             Chore::ShareStore(share) => self.outputs.push(TaskOutput::ShareStore(share)),
             Chore::Read(rows) => {
@@ -464,6 +473,12 @@ impl Task {
             }
             _ => self.chores.begin(order, room, self.now(), &mut self.shards, &mut self.outputs),
         }
+        // The leader keeps no room for unfinished copies either.
+        if !self.streams.unfinished.received.is_empty()
+            && self.memory_bytes.is_some_and(|bytes| self.taken_bytes() > bytes)
+        {
+            self.streams.unfinished.received.clear();
+        }
         if may_preload || self.preloaded_bytes > 0 {
             self.preloaded_bytes = self.chores.preloaded_bytes();
             if self.preloaded_bytes > self.room_for_preloads() {
@@ -475,9 +490,15 @@ impl Task {
     /// Rule: the leader keeps no room for a preload, so it gives way to any shard or step that needs the memory, and leaves room
     /// for the parts that are being read.
     fn room_for_preloads(&self) -> usize {
+        let room = self.memory_bytes.map_or(usize::MAX, |bytes| bytes - bytes / PARTS_SHARE);
+        room.saturating_sub(self.taken_bytes())
+    }
+
+    /// What its shards take, with those that are on their way or set aside.
+    fn taken_bytes(&self) -> usize {
         let held: usize = self.shards.values().map(|shard| shard.value().bytes().len()).sum();
-        let taken = held + self.chores.coming_bytes() + self.streams.incoming_bytes() + self.lagging.bytes();
-        self.memory_bytes.map_or(usize::MAX, |bytes| bytes - bytes / PARTS_SHARE).saturating_sub(taken)
+        let set_aside = self.lagging.bytes() + self.streams.unfinished.bytes(&self.shards);
+        held + self.chores.coming_bytes() + self.streams.incoming_bytes() + set_aside
     }
 
     fn drop_preloads(&mut self) {
@@ -580,6 +601,9 @@ impl Task {
         } else {
             resplit::take_up(workspace, wanted, &mut self.shards);
         }
+        // A copy that is in use must share its rows with nothing, or its first write would copy them all.
+        let is_in_use = |shard: &(_, _)| shard.0 == workspace && versions.contains_key(&shard.1);
+        self.streams.unfinished.received.retain(|shard, _| !is_in_use(shard));
         self.chores.keep_loading_only(workspace, &versions, &self.shards, &mut self.outputs);
         self.chores.keep_saving_only(workspace, wanted, &mut self.outputs);
         if !assignments.is_empty() {

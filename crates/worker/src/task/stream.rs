@@ -4,7 +4,7 @@
 //! first pass also gives way to steps. Later ones do not, since each must be shorter than the last for the stream to end.
 //! Nothing gives way once the machine has been given notice, and the leader is then told whether the streams will end in time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use stepwise_tensor::{Tensor, TensorError};
 
 use super::TaskOutput;
 use super::chores::{SLICE_BYTES, invalid};
+use super::unfinished::{PartialCopy, Unfinished};
 use crate::executor::Shards;
 use crate::{FromTask, StreamMessage};
 
@@ -35,6 +36,9 @@ pub(super) struct Streams {
     incoming: BTreeMap<StreamId, Incoming>,
     /// The passes that it has yet to send the end of.
     outgoing: BTreeMap<StreamId, Outgoing>,
+    /// The stream that each of its shards has open, and the task at the other end.
+    receivers: BTreeMap<(WorkspaceId, ShardId), (StreamId, TaskId)>,
+    pub(super) unfinished: Unfinished,
     window: Window,
     has_notice: bool,
     /// Since when the pieces that arrive have been counted for the next [`Backlog`], and their bytes.
@@ -54,10 +58,16 @@ struct Incoming {
     value: Tensor,
     /// The version that `value` had when the stream began, if it began from a lagging copy.
     base: Option<Version>,
+    /// How far the interrupted streams came that it goes on from, until a piece of its own has come.
+    resumes: Vec<(StreamId, usize)>,
+    /// How many pieces its earlier passes had.
+    earlier_pieces: usize,
+    /// Whether the sender's machine has been given notice.
+    is_rescue: bool,
     /// The pass under way, its chore, and the version that it must end at if it is the last.
     pass: (Pass, ChoreId, Version),
-    /// How many of its pieces have come. They have no row in common, so their order does not matter.
-    received: usize,
+    /// Which of its pieces have come. They have no row in common, so their order does not matter.
+    received: BTreeSet<usize>,
     ending: Option<Ending>,
 }
 
@@ -74,6 +84,8 @@ impl Default for Streams {
         Self {
             incoming: BTreeMap::new(),
             outgoing: BTreeMap::new(),
+            receivers: BTreeMap::new(),
+            unfinished: Unfinished::default(),
             window,
             has_notice: false,
             delivered: None,
@@ -83,15 +95,32 @@ impl Default for Streams {
 
 impl Streams {
     pub(super) fn is_empty(&self) -> bool {
-        self.incoming.is_empty() && self.outgoing.is_empty()
+        self.incoming.is_empty() && self.outgoing.is_empty() && self.unfinished.is_empty()
     }
 
     pub(super) fn incoming_bytes(&self) -> usize {
         self.incoming.values().map(|copy| copy.value.bytes().len()).sum()
     }
 
-    pub(super) fn clear(&mut self) {
-        *self = Self { has_notice: self.has_notice, ..Self::default() };
+    /// The leader is gone. Every stream stops where it is, until the next one opens another.
+    pub(super) fn interrupt(&mut self) {
+        std::mem::take(&mut self.incoming).into_values().for_each(|incoming| self.set_aside(incoming));
+        let mut unfinished = Unfinished { expires_at: None, ..std::mem::take(&mut self.unfinished) };
+        unfinished.sent.append(&mut self.receivers);
+        *self = Self { has_notice: self.has_notice, unfinished, ..Self::default() };
+    }
+
+    /// Keeps the rows of a stream that is over, until its leader closes it. One that never does may not have heard how it ended.
+    fn set_aside(&mut self, incoming: Incoming) {
+        let Incoming {
+            shard, value, mut resumes, earlier_pieces, is_rescue, pass: (pass, ..), received, ..
+        } = incoming;
+        // Each pass over a sparse shard sends all of it.
+        if !pass.is_sparse {
+            let unbroken = (0..).zip(received).take_while(|(due, number)| due == number).count();
+            resumes.push((pass.stream, earlier_pieces + unbroken));
+            self.unfinished.received.insert(shard, PartialCopy { value, progress: resumes, is_rescue });
+        }
     }
 
     /// Takes a reminder of the machine's notice, and says what is still to be sent.
@@ -116,9 +145,27 @@ impl Streams {
         })
     }
 
-    pub(super) fn abandon(&mut self, stream: StreamId) {
-        self.incoming.remove(&stream);
+    /// The leader has closed a stream. A rescue is kept, since it may only have lost touch with one end for a moment.
+    pub(super) fn close(
+        &mut self,
+        (shard, stream): ((WorkspaceId, ShardId), StreamId),
+        shards: &mut Shards,
+        now: Duration,
+    ) {
         self.stop_sending(stream);
+        self.incoming.remove(&stream).into_iter().for_each(|incoming| self.set_aside(incoming));
+        let is_of_it = |copy: &PartialCopy| copy.progress.last().is_some_and(|&(last, _)| last == stream);
+        let received = &mut self.unfinished.received;
+        received.extract_if(shard..=shard, |_, copy| is_of_it(copy) && !copy.is_rescue).for_each(drop);
+        let sent = self.receivers.extract_if(shard..=shard, |_, (open, _)| *open == stream).next();
+        if self.has_notice {
+            self.unfinished.sent.extend(sent);
+        } else if let Some(held) = shards.get_mut(&shard) {
+            held.close_stream(Some(stream));
+        }
+        if self.has_notice || self.unfinished.received.get(&shard).is_some_and(is_of_it) {
+            self.unfinished.keep_from(now);
+        }
     }
 
     pub(super) fn begin_pass(
@@ -129,16 +176,41 @@ impl Streams {
     ) -> TaskOutput {
         let (stream, opens) = (pass.stream, !self.incoming.contains_key(&pass.stream));
         let fits = |copy: &Shard| copy.rows().start == pass.first_row && copy.value().shape() == pass.shape;
-        let (base, value) = match (self.incoming.remove(&stream), lagging.filter(fits)) {
-            _ if pass.is_sparse => (None, Packing::empty(pass.dtype, &pass.shape[1..])),
-            (Some(incoming), _) => (incoming.base, Ok(incoming.value)),
-            (None, Some(copy)) => (Some(copy.head()), Ok(copy.into_value())),
-            (None, None) => (None, Tensor::prefaulted(pass.dtype, &pass.shape)),
+        let is_like =
+            |copy: &PartialCopy| copy.value.dtype() == pass.dtype && copy.value.shape() == pass.shape;
+        let partial = self.unfinished.received.remove(&shard).filter(is_like);
+        let (mut base, mut resumes, mut earlier_pieces, mut is_rescue) = (None, Vec::new(), 0, false);
+        let value = match (self.incoming.remove(&stream), lagging.filter(fits), partial) {
+            _ if pass.is_sparse => Packing::empty(pass.dtype, &pass.shape[1..]),
+            (Some(incoming), ..) => {
+                (base, earlier_pieces) = (incoming.base, incoming.earlier_pieces + incoming.received.len());
+                is_rescue = incoming.is_rescue;
+                Ok(incoming.value)
+            }
+            (None, Some(copy), _) => {
+                base = Some(copy.head());
+                Ok(copy.into_value())
+            }
+            (None, None, Some(copy)) => {
+                (resumes, is_rescue) = (copy.progress, copy.is_rescue);
+                Ok(copy.value)
+            }
+            (None, None, None) => Tensor::prefaulted(pass.dtype, &pass.shape),
         };
         TaskOutput::Agent(match value {
             Ok(value) => {
-                let incoming =
-                    Incoming { shard, value, base, pass: (pass, chore, version), received: 0, ending: None };
+                let (pass, received) = ((pass, chore, version), BTreeSet::new());
+                let incoming = Incoming {
+                    shard,
+                    value,
+                    base,
+                    resumes,
+                    earlier_pieces,
+                    is_rescue,
+                    pass,
+                    received,
+                    ending: None,
+                };
                 self.incoming.entry(stream).or_insert(incoming).ask(opens)
             }
             Err(error) => FromTask::Chore(chore, Err(invalid(error))),
@@ -153,9 +225,13 @@ impl Streams {
         shards: &mut Shards,
         (now, most_bytes): (Duration, usize),
     ) -> Vec<TaskOutput> {
-        let StreamMessage::Ask { stream, shard, begins_pass, opens, base } = message else {
+        let StreamMessage::Ask { stream, shard, begins_pass, opens, base, resumes } = message else {
             return Vec::from_iter(self.receive(message, shards));
         };
+        // The receiver has yet to hear that it is over, and no leader would close it again.
+        if self.unfinished.sent.get(&shard) == Some(&(stream, from)) {
+            return Vec::new();
+        }
         if begins_pass {
             self.stop_sending(stream);
             self.outgoing.insert(stream, Outgoing::default());
@@ -165,11 +241,15 @@ impl Streams {
             self.window.note_arrived(bytes, now);
             self.delivered.iter_mut().for_each(|(_, sum)| *sum += bytes);
         }
-        let pieces = shards.get_mut(&shard).and_then(|shard| {
+        let pieces = shards.get_mut(&shard).and_then(|held| {
             if opens {
-                shard.open_stream(stream, base);
+                self.unfinished.sent.remove(&shard);
+                self.receivers.insert(shard, (stream, from));
+                if !held.resume_stream(stream, &resumes) {
+                    held.open_stream(stream, base);
+                }
             }
-            self.next_pieces(shard, (stream, from), now, most_bytes.min(MOST_PIECE_BYTES))
+            self.next_pieces(held, (stream, from), now, most_bytes.min(MOST_PIECE_BYTES))
         });
         pieces.unwrap_or_else(|| {
             self.stop_sending(stream);
@@ -197,7 +277,8 @@ impl Streams {
             let bytes = rows.bytes().len() + values.bytes().len();
             let tensors = [rows, values].into_iter().chain(marks).collect();
             let (number, ends_pass, exact) = (outgoing.sent, next.is_none(), exact.zip(since));
-            let piece = StreamMessage::Piece { stream, tensors, number, ends_pass, exact };
+            let is_rescue = self.has_notice;
+            let piece = StreamMessage::Piece { stream, tensors, number, ends_pass, exact, is_rescue };
             let send = TaskOutput::Agent(FromTask::Stream(to, piece));
             let gives_way = is_of_first_pass && !self.has_notice;
             pieces.push(if gives_way { TaskOutput::Bulk(Box::new(send)) } else { send });
@@ -220,19 +301,24 @@ impl Streams {
         match message {
             StreamMessage::Ask { .. } => unreachable!("it is for the sender"),
             StreamMessage::Refusal(stream) => {
-                let chore = self.incoming.remove(&stream)?.pass.1;
+                let incoming = self.incoming.remove(&stream)?;
+                let chore = incoming.pass.1;
+                self.set_aside(incoming);
                 Some(TaskOutput::Agent(FromTask::Chore(chore, Err(ChoreError::Gone))))
             }
-            StreamMessage::Piece { stream, tensors, number, ends_pass, exact } => {
+            StreamMessage::Piece { stream, tensors, number, ends_pass, exact, is_rescue } => {
                 let incoming = self.incoming.get_mut(&stream)?;
-                incoming.received += 1;
+                incoming.received.insert(number);
+                incoming.resumes.clear();
+                incoming.is_rescue |= is_rescue;
                 let (is_last, chore, version) = (incoming.pass.0.is_last, incoming.pass.1, incoming.pass.2);
                 let laid = incoming.lay(&tensors);
                 if ends_pass {
                     incoming.ending = Some(Ending { pieces: number + 1, exact, tensors });
                 }
                 // Rule: a pass ends only once all its pieces have come. A broken link can leave a gap.
-                let outcome = match (laid, incoming.ending.take_if(|it| it.pieces == incoming.received)) {
+                let ending = incoming.ending.take_if(|it| it.pieces == incoming.received.len());
+                let outcome = match (laid, ending) {
                     (Ok(()), None) => return Some(TaskOutput::Agent(incoming.ask(false))),
                     (Ok(()), Some(_)) if !is_last => {
                         return Some(TaskOutput::Agent(FromTask::Chore(chore, Ok(ChoreOutput::Copied))));
@@ -249,13 +335,15 @@ impl Streams {
                     (Ok(()), Some(_)) => Err(ChoreError::Gone),
                     (Err(error), _) => Err(invalid(error)),
                 };
-                let Incoming { shard, value, pass: (pass, ..), .. } = self.incoming.remove(&stream)?;
+                let incoming = self.incoming.remove(&stream)?;
                 let outcome = outcome.map(|marks| {
+                    let (value, (pass, ..)) = (incoming.value.clone(), &incoming.pass);
                     let copy = match marks {
                         Some(marks) => Shard::with_marks(pass.first_row, value, version, marks),
                         None => Shard::sparse(pass.first_row..pass.first_row + pass.shape[0], value, version),
                     };
-                    shards.insert(shard, copy);
+                    shards.insert(incoming.shard, copy);
+                    self.set_aside(incoming);
                     ChoreOutput::Copied
                 });
                 Some(TaskOutput::Agent(FromTask::Chore(chore, outcome)))
@@ -272,9 +360,10 @@ impl Incoming {
             StreamMessage::Ask {
                 stream,
                 shard: self.shard,
-                begins_pass: self.received == 0,
+                begins_pass: self.received.is_empty(),
                 opens,
                 base: self.base,
+                resumes: self.resumes.clone(),
             },
         )
     }
@@ -363,7 +452,8 @@ mod tests {
         shards.insert(shard, Shard::new(0, value, Version::default()));
         let mut ask = |streams: &mut Streams, second| {
             let (opens, now) = (second == 0, Duration::from_secs(second));
-            let ask = StreamMessage::Ask { stream: StreamId(1), shard, begins_pass: true, opens, base: None };
+            let (stream, resumes) = (StreamId(1), Vec::new());
+            let ask = StreamMessage::Ask { stream, shard, begins_pass: true, opens, base: None, resumes };
             let pieces =
                 streams.hear(TaskId { machine: MachineId(0), index: 0 }, ask, &mut shards, (now, 1 << 16));
             let arrived = StreamMessage::Ask {
@@ -372,6 +462,7 @@ mod tests {
                 begins_pass: false,
                 opens: false,
                 base: None,
+                resumes: Vec::new(),
             };
             streams.hear(TaskId { machine: MachineId(0), index: 0 }, arrived, &mut shards, (now, 1 << 16));
             (

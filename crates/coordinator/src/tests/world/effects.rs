@@ -187,6 +187,9 @@ impl World {
                 } else {
                     agent.change_counts.clear();
                 }
+                std::mem::take(&mut self.agents[machine].news)
+                    .into_iter()
+                    .for_each(|it| self.queue_report(machine, it));
             }
             Command::Witness(workspace, change_count) => {
                 self.agents[machine].change_counts.insert(workspace, change_count);

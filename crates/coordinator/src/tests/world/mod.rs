@@ -49,6 +49,8 @@ pub struct Agent {
     /// Whether it has been told that it is ready, and that it may stop.
     pub is_ready: bool,
     pub is_released: bool,
+    /// What it tells the next leader that welcomes it.
+    pub news: Vec<Report>,
     /// While it is stalled, its reports wait here.
     pub stalled: Option<Vec<Report>>,
     pub unreachable: Vec<MachineId>,
