@@ -356,6 +356,8 @@ pub enum SessionEdit {
 /// How far a log went when the masters resumed from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Horizon {
+    /// Tells that start of the masters from every other.
+    pub start: u64,
     /// The highest step number that it had given out.
     pub step: StepNumber,
     /// Its generation.

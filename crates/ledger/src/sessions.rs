@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use stepwise_graph::GraphError;
 use stepwise_protocol::Generation;
-use stepwise_protocol::client::{CallId, SessionId};
+use stepwise_protocol::client::{CallId, Open, SessionId};
 
 use super::change::{HashedKey, Horizon, SessionEdit, SessionsEdit};
 use super::manifest::Serial;
@@ -19,15 +19,17 @@ const FAILURES_KEPT: usize = 32;
 const SAVES_KEPT: usize = 64;
 /// How many of a workspace's cancelled keys are remembered, so that no call which is sent again runs them.
 const CANCELS_KEPT: usize = 1024;
+/// How many starts of the masters are remembered. A session that has missed more is held to the oldest of these.
+const STARTS_KEPT: usize = 32;
 
 /// What is remembered of a workspace's most recently active sessions.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sessions {
     traces: BTreeMap<SessionId, Trace>,
     edits: u64,
-    /// That of the last time that the masters resumed, unless a loss has covered whatever lay beyond it.
+    /// Those of the last times that the masters resumed, since a loss last covered whatever lay beyond them.
     #[serde(default)]
-    horizon: Option<Horizon>,
+    horizons: VecDeque<Horizon>,
     /// Each with the count of edits at its cancel, and the call that cancelled it.
     #[serde(default)]
     cancelled: BTreeMap<HashedKey, (u64, SessionId, CallId)>,
@@ -48,7 +50,7 @@ pub struct Trace {
     /// Its latest saves, each with its checkpoint once it has one.
     #[serde(default)]
     saves: BTreeMap<CallId, (Place, Option<Serial>)>,
-    /// That of the first time that the masters resumed since it was last opened.
+    /// That of the first time that the masters resumed since it was last opened, for a client that cannot say which it has come through.
     #[serde(default)]
     horizon: Option<Horizon>,
     last_edit: u64,
@@ -61,12 +63,22 @@ impl Sessions {
     }
 
     /// The most that a session which connects again can know of this log. If it knows more, the log has lost that.
-    pub fn horizon_of(&self, session: SessionId) -> Option<Horizon> {
-        match self.get(session) {
-            Some(trace) => trace.horizon,
+    ///
+    /// Rule: it is held to the first start that it has not come through. It says which it has, since old disks can forget an opening.
+    pub fn horizon_of(&self, open: &Open) -> Option<Horizon> {
+        match (&open.identity.as_ref()?.starts, self.get(open.session)) {
+            (Some(starts), _) => {
+                self.horizons.iter().rev().take_while(|it| !starts.contains(&it.start)).last().copied()
+            }
+            (None, Some(trace)) => trace.horizon,
             // It may have been opened since, and forgotten.
-            None => self.horizon.filter(|_| self.traces.len() < SESSIONS_KEPT),
+            (None, None) => self.horizons.back().copied().filter(|_| self.traces.len() < SESSIONS_KEPT),
         }
+    }
+
+    /// The starts that a session has come through once it is open.
+    pub fn starts(&self) -> Vec<u64> {
+        self.horizons.iter().map(|it| it.start).collect()
     }
 
     /// The call that cancelled this key, unless a program has asked for the key since.
@@ -78,7 +90,10 @@ impl Sessions {
         self.edits += 1;
         match *edit {
             SessionsEdit::Resumed(horizon) => {
-                self.horizon = Some(horizon);
+                if self.horizons.len() == STARTS_KEPT {
+                    self.horizons.pop_front();
+                }
+                self.horizons.push_back(horizon);
                 self.traces.values_mut().for_each(|trace| _ = trace.horizon.get_or_insert(horizon));
             }
             SessionsEdit::Cancelled(key, session, call) => {
@@ -95,7 +110,7 @@ impl Sessions {
 
     /// Follows a loss that is not exact, of which every session hears.
     pub(crate) fn forget_horizons(&mut self) {
-        self.horizon = None;
+        self.horizons.clear();
         self.traces.values_mut().for_each(|trace| trace.horizon = None);
     }
 

@@ -90,7 +90,8 @@ impl Steps {
 
     fn identity(&self, cx: &Context) -> WorkspaceIdentity {
         let folder = cx.metadata(self.id).folder.clone();
-        WorkspaceIdentity { folder, cluster: cx.ledger.cluster, store: cx.ledger.store }
+        let starts = Some(cx.state(self.id).sessions.starts());
+        WorkspaceIdentity { folder, cluster: cx.ledger.cluster, store: cx.ledger.store, starts }
     }
 
     /// Forgets what waits in a session, and takes back its running steps.

@@ -389,7 +389,6 @@ fn disks_from_before_a_revocation_show_that_user_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: second_start_on_old_disks_shuts_out_a_session")]
 fn a_session_comes_back_to_disks_that_lack_only_its_last_opening() {
     let (mut world, _) = busy();
     // No manifest follows an unnamed run's acknowledgement, so the store cannot show that the disks are old.
@@ -405,6 +404,26 @@ fn a_session_comes_back_to_disks_that_lack_only_its_last_opening() {
     world.open(&mut client).unwrap();
     world.acknowledge(&mut client, losses[0].generation);
     world.resume(disks);
-    let is_refused = matches!(world.open(&mut client), Err(Error::Invalid(_)));
-    assert!(!is_refused, "known issue: second_start_on_old_disks_shuts_out_a_session");
+    world.open(&mut client).unwrap();
+}
+
+#[test]
+fn a_session_whose_steps_went_with_old_disks_is_refused_however_many_starts_it_has_missed() {
+    // Whether the disks know the session, whether it says which starts it has come through, and how many it misses.
+    for (is_known, says, starts) in [(true, true, 2), (false, true, 2), (true, false, 2), (false, false, 1)] {
+        let (mut world, known) = resting();
+        let (disks, backup) = (world.ledger.clone(), world.store.clone());
+        let mut client = if is_known { known } else { world.client("unnamed-1") };
+        let seen = world.run(&mut client, "lost").unwrap();
+        (0..3).for_each(|machine| world.reboot(machine));
+        world.put_back(backup);
+        world.resume(disks);
+        world.pass(seconds(10));
+        let mut other = world.client("other");
+        assert_eq!(world.run(&mut other, "successor"), Ok(seen));
+        (1..starts).for_each(|_| world.resume(world.ledger.clone()));
+        client.open.identity.as_mut().unwrap().starts.take_if(|_| !says);
+        assert!(matches!(world.open(&mut client), Err(Error::Invalid(_))), "{is_known} {says}");
+        world.open(&mut other).unwrap();
+    }
 }

@@ -27,7 +27,7 @@ pub(super) struct Accounts {
     /// When the workspace last met a fault. The start of the term counts as one.
     fault_at: Duration,
     /// When a fault last ended its epoch. Only such a fault holds up a step that is waiting for its turn.
-    interrupted_at: Duration,
+    interrupted_at: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -123,9 +123,15 @@ impl Accounts {
         self.fault_at = now;
     }
 
-    /// Notes a fault that has ended the epoch.
-    pub fn note_interruption(&mut self, now: Duration) {
-        (self.fault_at, self.interrupted_at) = (now, now);
+    /// Notes a fault that has ended the epoch, and so undone the work that these calls were `held_back` by.
+    ///
+    /// Rule: a wait for a turn at the start of a term is a stall only once that work is undone. If the term itself ends, the client
+    /// charges it.
+    pub fn note_interruption(&mut self, held_back: impl Iterator<Item = Caller>, now: Duration) {
+        if self.interrupted_at.is_none() && now < LONGEST_RECOVERY {
+            held_back.for_each(|caller| self.note_recovery(caller, Duration::ZERO..now.min(STEADY)));
+        }
+        (self.fault_at, self.interrupted_at) = (now, Some(now));
     }
 
     pub fn note_commit(&mut self, caller: Caller, now: Duration) {
@@ -198,14 +204,7 @@ impl Accounts {
     /// which the fault may have undone.
     pub fn note_wait_for_recovery(&mut self, caller: Caller, now: Duration) {
         if now - self.fault_at < STEADY {
-            let account = self.by_connection.entry(caller.connection).or_default();
-            let since = self.fault_at.max(now.saturating_sub(2 * TICK));
-            INTERRUPTED.clone_into(&mut account.why);
-            account.recoveries.entry(caller.call).or_default().charge(
-                Scope::From(caller.call),
-                Cause::Outage,
-                since..now,
-            );
+            self.note_recovery(caller, self.fault_at.max(now.saturating_sub(2 * TICK))..now);
         } else if now - self.fault_at >= LONGEST_RECOVERY
             && let Some(account) = self.by_connection.get_mut(&caller.connection)
             && account.recoveries.remove(&caller.call).is_some()
@@ -219,9 +218,14 @@ impl Accounts {
         }
     }
 
+    fn note_recovery(&mut self, Caller { connection, call }: Caller, time: Range<Duration>) {
+        let waits = self.account_of(connection, INTERRUPTED).recoveries.entry(call).or_default();
+        waits.charge(Scope::From(call), Cause::Outage, time);
+    }
+
     /// A fault that the running steps have outlasted adds nothing to a wait behind them.
     pub fn note_wait_for_turn(&mut self, caller: Caller, now: Duration) {
-        if now - self.interrupted_at < STEADY || now - self.fault_at >= STEADY {
+        if self.interrupted_at.is_some_and(|at| now - at < STEADY) || now - self.fault_at >= STEADY {
             self.note_wait_for_recovery(caller, now);
         }
     }

@@ -73,7 +73,7 @@ impl Workspace {
         if !self.steps.is_epoch_broken() {
             return;
         }
-        self.accounts.note_interruption(cx.now);
+        self.accounts.note_interruption(self.steps.held_back(), cx.now);
         let is_crash = self.steps.has_met_crash();
         if let Some(error) = self.steps.charge_crash(cx) {
             self.monitor.note_failure(&error);
@@ -183,8 +183,8 @@ impl Workspace {
     pub(super) fn resolve_doubt(&mut self, cx: &mut Context) {
         let verdict = self.durability.resolve_doubt(cx);
         if let Some(Verdict::LogIsWhole { .. }) = verdict {
-            let metadata = cx.metadata(self.id);
-            let horizon = Horizon { step: metadata.committed, generation: metadata.generation() };
+            let (start, metadata) = (cx.ledger.bootstrap, cx.metadata(self.id));
+            let horizon = Horizon { start, step: metadata.committed, generation: metadata.generation() };
             self.steps.record_for_sessions(cx, SessionsEdit::Resumed(horizon));
         }
         match verdict {
@@ -241,7 +241,7 @@ impl Workspace {
             && !would_miss_recovery
         {
             // Rule: a session is held to the log as the masters found it, since others may have taken its steps' numbers since.
-            let horizon = state.sessions.horizon_of(open.session);
+            let horizon = state.sessions.horizon_of(open);
             let was_ahead =
                 horizon.is_some_and(|it| open.seen > it.step || open.generation > Some(it.generation));
             return if was_ahead { Err(refusal()) } else { Ok(()) };

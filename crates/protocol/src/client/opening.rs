@@ -42,6 +42,9 @@ pub struct WorkspaceIdentity {
     pub cluster: ClusterId,
     /// The store that has the folder. Two clusters with stores of their own can give out the same folder.
     pub store: Option<crate::StoreId>,
+    /// The latest starts of the masters from their disks that it has come through. Before protocol 13 neither side says.
+    #[serde(default)]
+    pub starts: Option<Vec<u64>>,
 }
 
 impl WorkspaceIdentity {

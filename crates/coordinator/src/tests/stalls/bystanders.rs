@@ -108,6 +108,30 @@ fn a_step_waits_behind_long_ones_beside_a_flapping_machine_that_none_of_them_use
 }
 
 #[test]
+fn a_wait_for_a_turn_under_a_new_leader_is_a_stall_only_if_another_fault_soon_follows() {
+    for (lull, is_charged) in [(9, true), (14, true), (20, false)] {
+        let (mut world, ..) = apart();
+        world.elect();
+        let (mut waiting, call) = (0..)
+            .find_map(|number| {
+                let mut client = world.client(&format!("run-{number}"));
+                let call = world.submit(&mut client, "long");
+                world.take_launches().is_empty().then_some((client, call))
+            })
+            .unwrap();
+        let mut stalled_after = |world: &mut World, time| {
+            world.pass(seconds(time));
+            let Progress { stalls, now, .. } = world.progress(&mut waiting);
+            stalls.stalled_for(Waiter { call, began: seconds(0), kind: CallKind::Step }, now)
+        };
+        assert_eq!(stalled_after(&mut world, lull), seconds(0));
+        world.disconnect(PARAMETER);
+        world.join(PARAMETER);
+        assert_eq!(stalled_after(&mut world, 0) >= seconds(8), is_charged);
+    }
+}
+
+#[test]
 fn a_long_step_finishes_beside_a_flapping_standby_that_it_does_not_use() {
     for (away_seconds, has_spare) in [(0, false), (2, false), (5, false), (2, true), (5, true)] {
         let mut world = World::new();
