@@ -178,6 +178,19 @@ impl PlacedSave {
     }
 }
 
+/// Records a reshard that has just taken effect among its session's saves, since later calls may have passed it.
+pub(super) fn record_reshard(cx: &mut Context, id: WorkspaceId, session: SessionId, call: CallId) {
+    if cx.ledger.log_version() >= LOG_VERSION_OF_PLACES {
+        let edit = SessionEdit::Save(call, Place::of(cx.metadata(id)), cx.metadata(id).base);
+        cx.edit(id, Edit::Session(session, edit));
+    }
+}
+
+/// Whether this call is a reshard that has taken effect.
+pub fn has_resharded(state: &WorkspaceState, session: SessionId, call: CallId) -> bool {
+    state.sessions.get(session).is_some_and(|trace| trace.save(call).is_some())
+}
+
 /// Records whose the save under way is, so that the next leader finishes it as theirs.
 pub(super) fn record_owner(cx: &mut Context, id: WorkspaceId, owner: Option<&PlacedSave>) {
     let owner = owner.map(|it| &it.call);

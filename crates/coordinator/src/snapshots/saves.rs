@@ -156,12 +156,8 @@ impl Snapshots {
         let save = self.pop_first_save(cx, durability);
         match (outcome, save.caller) {
             (Ok(reply), Some((session, caller))) => {
-                // The log remembers only a session's last such call, and a later one may have passed this.
-                let last = cx.state(self.id).sessions.get(session).and_then(|it| it.did);
-                if matches!(save.purpose, Purpose::Reshard(_))
-                    && last.is_none_or(|(call, _)| call < caller.call)
-                {
-                    cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
+                if matches!(save.purpose, Purpose::Reshard(_)) {
+                    places::record_reshard(cx, self.id, session, caller.call);
                 }
                 durability.reply_when_published(cx, caller, reply);
             }

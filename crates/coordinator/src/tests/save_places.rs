@@ -174,6 +174,31 @@ fn a_reshard_that_is_sent_again_does_not_undo_a_later_one() {
 }
 
 #[test]
+fn a_reshard_that_is_sent_again_gets_its_first_answer_whatever_has_followed_it() {
+    let reshard = |count| Request::Reshard(vec![("v".into(), count)]);
+    let sequels: [fn(&mut World, &mut Client, &mut Client); 2] = [
+        |world, first, _| _ = world.call(first, Request::Share(Vec::new())).unwrap(),
+        |world, _, second| {
+            let Ok(Reply::Checkpoints(kept)) = world.call(second, Request::Checkpoints) else { panic!() };
+            world.call(second, Request::Restore(kept[0].id.clone())).unwrap();
+        },
+    ];
+    let outcomes = sequels.map(|sequel| {
+        let (mut world, mut first, mut second) = holding();
+        world.release_saves();
+        let call = world.send(&mut first, reshard(3));
+        world.wait(&first, call).unwrap();
+        world.call(&mut second, reshard(4)).unwrap();
+        sequel(&mut world, &mut first, &mut second);
+        world.elect();
+        let answer = send_again(&mut world, &mut first, call, reshard(3));
+        let metadata = &world.ledger.workspaces.values().next().unwrap().metadata;
+        (answer, metadata.variable("v").unwrap().1.homes.len())
+    });
+    assert_eq!(outcomes, [(Ok(Reply::Done), 4), (Ok(Reply::Done), 4)]);
+}
+
+#[test]
 fn a_named_save_keeps_its_step_when_the_one_ahead_of_it_begins_again() {
     let (mut world, mut keeper, _) = holding();
     let calls = [(Request::Save, "b"), (named("night", false), "c")].map(|(save, key)| {

@@ -292,8 +292,10 @@ impl Workspace {
         caller: Caller,
         counts: Vec<(String, u32)>,
     ) -> Outcome {
-        self.steps.check_losses(cx, session)?;
-        let is_done = matches!(self.steps.earlier_effect(cx, session, caller), Ok(Some(_)));
+        let is_done = places::has_resharded(cx.state(self.id), session, caller.call);
+        if !is_done {
+            self.steps.check_losses(cx, session)?;
+        }
         if !is_done && self.shards.check_reshard(cx, &counts)? {
             let request = SaveRequest { session, caller, user: self.steps.user_of(session), placed: None };
             let present = self.steps.pins_of_present(cx);
