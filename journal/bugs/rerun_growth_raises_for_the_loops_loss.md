@@ -10,4 +10,4 @@
 
 **Test.** `test_a_growth_that_stands_leaves_a_later_loss_to_the_loop` in `tests/client/test_programs_run_again.py`.
 
-**Cost.** In that case the table's record of hashes cannot be read, so the call accepts the size of any reserve. A compile still checks the shape.
+**Cost.** In that case a second session [reads the table's record of hashes](other_growth_passes_under_a_loss.md).

@@ -89,6 +89,29 @@ def test_a_growth_that_stands_leaves_a_later_loss_to_the_loop(reserve):
             assert session.read("table").tolist() == [10] * (8 - reserve)
 
 
+def test_a_loss_lets_no_other_growth_pass_for_the_one_that_stands(cluster):
+    def hashed(rows):
+        table = sw.Graph().variable("table", (rows,))
+        ids = sw.hash(table.graph.input("x", (None,), "int64")) % rows
+        return table, sw.optim.SGD(0.1).minimize(table[ids].sum())
+
+    with cluster.session("other growths") as session, cluster.session(session.workspace) as other:
+        table, update = hashed(100)
+        session.compile(updates=update).run({"x": [7]})
+        session.grow(table, 2)
+        assert "table/hashed" in [it.name for it in session.variables()]
+        grown = session.save()
+        session.compile(updates=hashed(200)[1]).run({"x": [7]})
+        other.restore(grown)
+        session.grow(table, 2)
+        # Another reserve would take these to its size too.
+        for factor, reserve in [(3, None), (5, None), (3, 50)]:
+            with pytest.raises((sw.StepsLost, sw.GraphError)):
+                session.grow(table, factor, reserve=reserve)
+        with pytest.raises(sw.StepsLost):
+            session.read("table")
+
+
 @pytest.mark.parametrize("order", ["between", "shallow first", "deep first"])
 def test_a_loop_blames_the_rollback_that_undid_the_steps_before_it(cluster, monkeypatch, order):
     with cluster.session(f"blame {order}") as session, cluster.session(session.workspace) as other:

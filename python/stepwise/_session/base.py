@@ -330,32 +330,25 @@ class Session(Backend):
         running.check_change(self, name_of(table), "grown")
         variables = growth.without_other_weights(self.variables(), table)
         info = find(variables, name_of(table))
+
+        def plan(reader: Session) -> growth.Growth:
+            record = info.name + hashed_tables.RECORD
+            hashes = reader.read(record) if any(it.name == record for it in variables) else None
+            return growth.plan(info, variables, factor, growth.reserve_of(info, hashes, reserve))
+
         try:
-            self._grow_and_save(table, info, variables, factor, reserve)
+            self._grow_and_save(table, info, plan(self))
         except StepsLost:
-            # The loss is of later steps, so it is left to the loop that can run them again.
-            if not self._has_saved_growth(table, info, factor):
+            if isinstance(table, str) or table.shape == info.shape:
+                raise
+            with self._open_onlooker() as onlooker:
+                grown = plan(onlooker).shape(declared(table))
+            saved = {it.name: it.shape for it in self.saved_variables()} if self.checkpoints() else {}
+            # If this very growth is saved, the loss is left to the loop that can run its steps again.
+            if not grown == info.shape == saved.get(info.name):
                 raise
 
-    def _has_saved_growth(self, table: Variable | str, info: VariableInfo, factor: int) -> bool:
-        """Whether it had grown so before this call, with any reserve, and the last checkpoint has that."""
-        if isinstance(table, str) or factor == 1 or table.shape[1:] != info.shape[1:]:
-            return False
-        repeated, rest = divmod(info.shape[0] - table.shape[0], factor - 1)
-        saved = {it.name: it.shape for it in self.saved_variables()} if self.checkpoints() else {}
-        return 0 < repeated <= table.shape[0] and not rest and saved.get(info.name) == info.shape
-
-    def _grow_and_save(
-        self,
-        table: Variable | str,
-        info: VariableInfo,
-        variables: list[VariableInfo],
-        factor: int,
-        reserve: int | None,
-    ) -> None:
-        record = info.name + hashed_tables.RECORD
-        hashes = self.read(record) if any(it.name == record for it in variables) else None
-        wanted = growth.plan(info, variables, factor, growth.reserve_of(info, hashes, reserve))
+    def _grow_and_save(self, table: Variable | str, info: VariableInfo, wanted: growth.Growth) -> None:
         if isinstance(table, Variable) and table.shape != info.shape:
             if wanted.shape(declared(table)) != info.shape:
                 raise graph_error(f"growth of {info.name!r}", f"the workspace has it as {list(info.shape)}")
