@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from waiting import eventually
 
 import stepwise as sw
 from stepwise._evaluate import replay
@@ -109,7 +110,7 @@ def test_ctrl_c_while_its_fork_is_opened_leaves_no_workspace(monkeypatch):
         monkeypatch.setattr(session, "_open_other", interrupted)
         with pytest.raises(KeyboardInterrupt):
             sw.evaluate(step, [{"x": [1.0], "labels": [1.0]}], [LogLoss()], checkpoint=session.save())
-        assert [it["name"] for it in session.status()["workspaces"]] == ["ranker"]
+        eventually(lambda: [it["name"] for it in session.status()["workspaces"]] == ["ranker"])
 
 
 @pytest.mark.parametrize("examples", [30_000, 80_000, 90_000])

@@ -91,9 +91,6 @@ impl<'a> Pruner<'a> {
             _ if self.fed.contains_key(&value) => {
                 return Err(self.graph.blame(value.node, "it is fed twice"));
             }
-            Op::Read(_) => {
-                return Err(self.graph.blame(value.node, "a variable cannot be fed: assign to it"));
-            }
             input @ Op::Input { .. } => input.clone(),
             op => Op::Input {
                 name: format!("{:.200} #{}.{}", op.name(self.graph), value.node, value.output),

@@ -8,9 +8,10 @@ import functools
 import itertools
 import os
 import secrets
+import threading
 import time
 from collections import deque
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
@@ -22,9 +23,11 @@ from stepwise._evaluate.measures import Fetched, Measure, Value
 from stepwise._fit.batches import is_indexed, length_of
 from stepwise._fit.curves import Curves
 from stepwise._graph.origin import graph_error
+from stepwise._graph.tensor import Tensor
 from stepwise._session import evaluations
 from stepwise._session.base import Session
 from stepwise._session.built import build_step
+from stepwise._session.cancellable import ends_within
 from stepwise._session.records import Checkpoint, Result
 from stepwise._session.step import CompiledStep, Feeds, Variant, Work
 from stepwise.data import Dataset
@@ -41,8 +44,12 @@ from stepwise.errors import (
 
 RETRY_SECONDS = 0.2
 """The pause before an evaluation's steps are submitted again."""
+TIDYING_SECONDS = 2.0
+"""After Ctrl-C, an evaluation waits this long for its steps, and as long again for the drop of its fork."""
+_INTERRUPTS = (KeyboardInterrupt, SystemExit)
 
 T = TypeVar("T")
+_Pending = deque[tuple[Work, Future[Result]]]
 
 
 class Evaluation(dict[str, Value]):
@@ -137,7 +144,8 @@ class _Scoring:
             raise TypeError("batches must hold one dict of feeds for each step, not be one itself")
         if isinstance(batches, Dataset) and batches not in step._datasets():
             raise ValueError(f"the step does not read {batches!r}")
-        self._fed = (*step._fed, *([batches._index()] if isinstance(batches, Dataset) else []))
+        self._indices = self._indices_of(batches) if isinstance(batches, Dataset) else []
+        self._fed = (*step._fed, *self._indices)
         self._source: Checkpoint | None = None
         self._again: replay.Replay | None = None
         native = build_step(self._fetch, step._updates, self._fed).native
@@ -148,6 +156,12 @@ class _Scoring:
                 f"the step would change {changed}. Leave out its updates, call train(False) on a PyTorch "
                 "model, and give the dataset that it reads as the batches",
             )
+
+    def _indices_of(self, dataset: Dataset) -> list[Tensor]:
+        """What is fed each batch's index. The step may use the position too, as a random counter."""
+        step, index = self._step, dataset._index()
+        read = build_step(self._fetch, step._updates, (*step._fed, index)).native.read_variables()
+        return [index, dataset.position] if dataset.position.name in read else [index]
 
     def _check_columns(self, holder: Session) -> None:
         """Against the record that lies with the weights."""
@@ -185,21 +199,24 @@ class _Scoring:
         """By default it is of a new save."""
         session, name = self._step.session, f"evaluation-{secrets.token_hex(6)}"
         try:
-            fork = self._patiently(lambda: session._open_other(name))
-        except KeyboardInterrupt:
-            # The workspace may have been made all the same.
-            with contextlib.suppress(Error), session._open_other(name) as made:
-                made.drop_workspace()
+            with self._patiently(lambda: session._open_other(name)) as fork:
+                try:
+                    checkpoint = self._patiently(lambda: self._fill(fork, wanted), fork)
+                    self._patiently(lambda: self._check_columns(fork), fork)
+                    fetched = self._run(self._patiently(lambda: self._compile(fork), fork))
+                except Exception:
+                    self._drop(fork)
+                    raise
+                self._drop(fork)
+                return checkpoint, fetched
+        except _INTERRUPTS:
+            _drop_in_haste(session, name)
             raise
-        with fork:
-            try:
-                checkpoint = self._patiently(lambda: self._fill(fork, wanted), fork)
-                self._patiently(lambda: self._check_columns(fork), fork)
-                return checkpoint, self._run(self._patiently(lambda: self._compile(fork), fork))
-            finally:
-                # An attempt that was not confirmed may have dropped it.
-                with contextlib.suppress(InvalidRequest):
-                    self._patiently(fork.drop_workspace, fork)
+
+    def _drop(self, fork: Session) -> None:
+        # An attempt that was not confirmed may have dropped it.
+        with contextlib.suppress(InvalidRequest):
+            self._patiently(fork.drop_workspace, fork)
 
     def _fill(self, fork: Session, wanted: Checkpoint | str | None) -> Checkpoint:
         session = self._step.session
@@ -238,7 +255,8 @@ class _Scoring:
         disable = None if self._progress is None else not self._progress
         batches = self._batches
         total = batches.steps_per_epoch if isinstance(batches, Dataset) else length_of(batches)
-        with contextlib.closing(self._results(step, iter(feeds))) as results:
+        with _under_way() as pending:
+            results = self._results(step, iter(feeds), pending)
             for result in tqdm(results, "Evaluating", total, leave=False, unit="step", disable=disable):
                 if step.session is self._step.session and last is not None:
                     last = self._check_only_reads(last, result.step)
@@ -273,12 +291,11 @@ class _Scoring:
             return (indexed[index] for index in range(len(indexed)))
         if not isinstance(self._batches, Dataset):
             return self._again or self._batches
-        return ({self._fed[-1]: index} for index in range(self._batches.steps_per_epoch))
+        return (dict.fromkeys(self._indices, index) for index in range(self._batches.steps_per_epoch))
 
-    def _results(self, step: CompiledStep, feeds: Iterator[Feeds]) -> Generator[Result, None, None]:
+    def _results(self, step: CompiledStep, feeds: Iterator[Feeds], pending: _Pending) -> Iterator[Result]:
         """In order. A step that the cluster could not take is submitted again, with those behind it."""
         fork = None if step.session is self._step.session else step.session
-        pending: deque[tuple[Work, Future[Result]]] = deque()
         has_failed = False
 
         def submit(work: Work) -> tuple[Work, Future[Result]]:
@@ -301,17 +318,39 @@ class _Scoring:
             pending.popleft()
             return result
 
-        try:
-            while True:
-                for batch in itertools.islice(feeds, self._in_flight - len(pending)):
-                    pending.append(submit(self._patiently(functools.partial(step._prepare, batch), fork)))
-                if not pending:
-                    return
-                yield self._patiently(take_oldest, fork)
-        finally:
-            # Cancelling them could restart the steps of training, and a failure must not be left unseen.
-            for _, future in pending:
+        while True:
+            for batch in itertools.islice(feeds, self._in_flight - len(pending)):
+                pending.append(submit(self._patiently(functools.partial(step._prepare, batch), fork)))
+            if not pending:
+                return
+            yield self._patiently(take_oldest, fork)
+
+
+@contextlib.contextmanager
+def _under_way() -> Iterator[_Pending]:
+    """Lets its steps end. Cancelling them could restart those of training."""
+    pending, deadline = _Pending(), None
+    try:
+        yield pending
+    except _INTERRUPTS:
+        deadline = time.monotonic() + TIDYING_SECONDS
+        raise
+    finally:
+        for _, future in pending:
+            if ends_within(future, deadline and deadline - time.monotonic()):
+                # A failure that is left unseen takes the session's next step along.
                 future.exception()
+
+
+def _drop_in_haste(session: Session, workspace: str) -> None:
+    """It may have been made even if its opening was interrupted. A drop that is late goes on by itself."""
+
+    def drop() -> None:
+        with contextlib.suppress(Error), session._open_other(workspace) as fork:
+            fork.drop_workspace()
+
+    (thread := threading.Thread(target=drop, daemon=True)).start()
+    thread.join(TIDYING_SECONDS)
 
 
 def _checked(metrics: Sequence[Measure]) -> Sequence[Measure]:

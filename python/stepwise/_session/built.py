@@ -132,6 +132,7 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     for tensor in fed:
         nodes.refuse_if_outlined(tensor, roots + computed, "feed")
     if nodes.graph is not None:
+        _refuse_fed_variables(nodes.graph, fed_values)
         _match_copies(nodes.graph)
         rounding.refuse_additions_that_undo(nodes, fed_values, roots + computed)
         roots += nodes.graph._state_writers.checks(fed_values, roots + computed)
@@ -156,6 +157,15 @@ def build_step(fetch: Any = None, updates: Any = (), feed: Iterable[Tensor | str
     )
     resets = _resets(nodes, fed_values, roots + computed)
     return BuiltStep(native, nodes.graph, feeds, tuple(fetches), resets, trainings)
+
+
+def _refuse_fed_variables(graph: Graph, fed: list[Value]) -> None:
+    """But for a dataset's position beside the index of its batch, which `sw.evaluate` feeds alike."""
+    nodes = {node for node, _ in fed}
+    allowed = {it.position.name for it in graph._datasets if it._batch and it._taken._node in nodes}
+    for name, variable in [*graph.variables.items()] if fed else ():
+        if variable._node in nodes and name not in allowed:
+            raise graph_error(f"read of '{name}'", "a variable cannot be fed: assign to it")
 
 
 def _match_copies(graph: Graph) -> None:

@@ -1,0 +1,45 @@
+"""Ctrl-C ends an evaluation though its leader is silent, and leaves no fork once that is back."""
+
+import signal
+import time
+
+import pytest
+from signals import send
+from test_evaluate_beside_changes import scoring
+from waiting import eventually
+
+import stepwise as sw
+from stepwise._evaluate import evaluate
+from stepwise.metrics import LogLoss
+
+
+@pytest.mark.parametrize("when", ["in place", "opening", "in a fork"])
+def test_ctrl_c_waits_for_no_silent_leader(monkeypatch, when):
+    with sw.local(1, 1) as cluster, cluster.session("ranker") as session:
+        step, leader, open_other = scoring(session), cluster.leader().pid, session._open_other
+        saved = None if when == "in place" else session.save()
+
+        def opening(name):
+            monkeypatch.setattr(session, "_open_other", open_other)
+            open_other(name).close()
+            send(leader, signal.SIGSTOP)
+            raise KeyboardInterrupt
+
+        def batches():
+            send(leader, signal.SIGSTOP)
+            yield {"x": [1.0], "labels": [1.0]}
+            raise KeyboardInterrupt
+
+        if when == "opening":
+            monkeypatch.setattr(session, "_open_other", opening)
+        monkeypatch.setattr(evaluate, "TIDYING_SECONDS", 0.1)
+        began = time.monotonic()
+        try:
+            with pytest.raises(KeyboardInterrupt):
+                sw.evaluate(step, batches(), [LogLoss()], checkpoint=saved, patience=1)
+        finally:
+            send(leader, signal.SIGCONT)
+        # A call that waits for the leader takes 25 s.
+        assert time.monotonic() - began < 24
+        eventually(lambda: [it["name"] for it in session.status()["workspaces"]] == ["ranker"])
+        assert step.run({"x": [2.0], "labels": [1.0]})["logits"] == 2
