@@ -7,5 +7,6 @@
 **Cause.** `restart` reads the dataset's position, which the run may not do until it has acknowledged the loss. Only `sw.fit` acknowledges one by itself.
 
 **Weighed, and not built.** The call could return and leave its step to the next loop. But a program that then acknowledged the loss and ran plain steps would read from the old position, in silence.
+To make that step at the acknowledgement would mend that, but a program that only restarts and exits would still have returned with nothing done.
 
 **Test.** `tests/open_bugs/test_open_reruns_of_passes.py`.
