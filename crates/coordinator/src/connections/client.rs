@@ -59,7 +59,7 @@ impl Client {
 pub(crate) enum Binding {
     None,
     /// Its `Open`, which arrived at this time, has to wait.
-    Opening(Caller, Open, Duration),
+    Opening(Caller, Box<Open>, Duration),
     Session(WorkspaceId, SessionId),
     /// Its session has ended, because the workspace is no longer shared with its user.
     Unshared(WorkspaceId),

@@ -108,7 +108,7 @@ impl Coordinator {
                 }
             }
             (Request::Open(open), Binding::None) => {
-                client.binding = Binding::Opening(caller, open, self.cx.now);
+                client.binding = Binding::Opening(caller, Box::new(open), self.cx.now);
                 self.opening.insert(caller.connection);
             }
             (Request::Open(_), _) => self.refuse_as_invalid(caller, "the connection already has a session"),
