@@ -22,7 +22,9 @@ def noise(counter):
 USES = {
     "a counter": lambda data: noise(data.position),
     "a schedule": lambda data: data.position.astype("float32") / 10,
-    "a branch": lambda data: sw.cond(data.batch()["x"][0] >= 0, lambda: noise(data.position), lambda: noise(0)),
+    "a branch": lambda data: sw.cond(
+        data.batch()["x"][0] >= 0, lambda: noise(data.position), lambda: noise(0)
+    ),
     "a loop": lambda data: sw.while_loop(
         lambda it: it[0] < data.position, lambda it: (it[0] + 1, it[1] + 0.1), (0, 0.0)
     )[1],
@@ -33,7 +35,9 @@ USES = {
 @pytest.mark.parametrize("use", USES)
 def test_it_measures_what_plain_steps_fetch(session, tmp_path, use):
     pq.write_table(pa.table({"x": np.arange(40.0, dtype="float32") / 40}), tmp_path / "0.parquet")
-    data = sw.data.parquet(g := sw.Graph(), use.replace(" ", "_"), tmp_path, {"x": "float32"}, 4, drop_remainder=True)
+    data = sw.data.parquet(
+        g := sw.Graph(), use.replace(" ", "_"), tmp_path, {"x": "float32"}, 4, drop_remainder=True
+    )
     x = data.batch()["x"]
     fetch = {"logits": g.variable("w", (), init=1.0) * x + USES[use](data), "labels": x > 0.5}
     step = session.compile(fetch)
