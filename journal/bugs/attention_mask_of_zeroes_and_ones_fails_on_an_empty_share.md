@@ -8,4 +8,4 @@
 
 **Fix.** It refuses only a fixed array of them.
 
-**Test.** `tests/graph/test_nothing_lost_in_silence.py`.
+**Test.** `tests/graph/test_attention_masks.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** `_attention` in `layers.py` casts any mask to booleans.
 
-**Fix.** A mask with numbers other than 0 and 1 fails the step, as does a fixed array of zeroes. To refuse all floats would have broken `np.tri` and other ordinary masks. A fed mask of zeroes means nowhere, as documented, so an additive one fails only at its first step that masks anything. [We first refused that too](attention_mask_of_zeroes_and_ones_fails_on_an_empty_share.md).
+**Fix.** A mask with numbers other than 0 and 1 fails the step, as does a fixed array of zeroes. To refuse all floats would have broken `np.tri` and other ordinary masks. That left a fed mask of only zeroes, so [most such masks are now refused before any step](fed_additive_mask_of_zeroes_hides_everything.md).
 
 **Cost.** A step with a mask of numbers has one more check.
 
-**Test.** `tests/graph/test_nothing_lost_in_silence.py`.
+**Test.** `tests/graph/test_attention_masks.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Our new record took an input's name for a feature.
 
-**Fix.** A name with several offsets has no record, and nor has the one input of a step that only scores.
+**Fix.** The one input of a step that only scores makes no record. At first a name with several offsets had none either, [which hid real changes](changed_offsets_of_a_fed_matrix_pass.md).
 
 **Test.** `test_a_name_that_tells_no_feature_is_held_to_no_offset`, in `tests/cluster/test_chained_hashes.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** `id_sources` gives every element of a vector of moduli to each table, and 9cf7351b records bare remainders.
 
-**Fix.** A vector of sizes is not recorded. A remainder for only some rows is recorded as it is, and does not keep them from growing.
+**Fix.** Of a vector of sizes, [only the table's own](changed_vector_of_remainders_passes.md) are recorded. A remainder for only some rows is recorded as it is, and does not keep them from growing.
 
 **Test.** In `tests/cluster/test_table_records.py`.

@@ -172,7 +172,9 @@ def distribution_of(name: str, own: Any) -> Initializer | float:
     if values.min() == values.max():
         return values.flat[0].item()
     found = normal(float(values.mean(dtype="float64")), float(values.std(dtype="float64")))
-    return replace(found, is_measured=True)
+    # One row of zeroes in a table is its padding.
+    blank = np.flatnonzero(~values.any(axis=1)).tolist() if values.ndim == 2 else []
+    return replace(found, is_measured=True, zero_row=blank[0] if len(blank) == 1 else None)
 
 
 def warm(

@@ -216,12 +216,21 @@ def _as_keys(keys: Any, operation: str) -> np.ndarray:
     return array.astype(dtypes.int64)
 
 
-def key_slots(held: Any, keys: Any) -> np.ndarray:
-    """The row of each key, or -1 if it has none, for serving. `held` is the value of `NAME/keys`."""
+def key_slots(held: Any, keys: Any, padding: int | None = None) -> np.ndarray:
+    """The row of each key, or -1 if it has none, for serving. `held` is the value of `NAME/keys`.
+
+    `padding` is the table's. That key may still have a row from before it became the padding.
+    """
     held, keys = np.asarray(held), _as_keys(keys, "key_slots")
+    keys = keys if padding is None else np.where(keys == _as_keys(padding, "key_slots"), NO_KEY, keys)
+    homes = homes_of(keys, len(held))
+    hits = (held[homes] == keys.reshape(-1, 1)) & (keys.reshape(-1, 1) != NO_KEY)
+    return np.where(hits.any(axis=1), homes * WAYS + hits.argmax(axis=1), -1).reshape(keys.shape)
+
+
+def homes_of(keys: np.ndarray, buckets: int) -> np.ndarray:
+    """The bucket of each key, in a vector."""
     x = keys.ravel().view("uint64") + np.uint64(0x9E37_79B9_7F4A_7C15)
     for shift, factor in ((30, 0xBF58_476D_1CE4_E5B9), (27, 0x94D0_49BB_1331_11EB)):
         x = (x ^ x >> np.uint64(shift)) * np.uint64(factor)
-    homes = (x ^ x >> np.uint64(31)).view("int64") % len(held)
-    hits = (held[homes] == keys.reshape(-1, 1)) & (keys.reshape(-1, 1) != NO_KEY)
-    return np.where(hits.any(axis=1), homes * WAYS + hits.argmax(axis=1), -1).reshape(keys.shape)
+    return (x ^ x >> np.uint64(31)).view("int64") % buckets

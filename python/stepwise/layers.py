@@ -166,8 +166,8 @@ def attention(
     """Scaled dot-product attention over tensors of shape (..., positions, features).
 
     `mask` broadcasts to (..., queries, keys), and is true where a query may look. With `causal`, none looks
-    past its own position. A query that may look nowhere gives zeroes. A mask is never added to the scores:
-    one with numbers other than 0 and 1 fails the step, as does an array of zeroes.
+    past its own position. A query that may look nowhere gives zeroes. A mask is never added to the scores. It
+    may have the numbers 0 and 1, but not as floats that are fed or read: pass `mask == 1` for those.
     """
     return _attention(query, key, value, mask, causal, scale, is_interleaved=False)
 
@@ -203,16 +203,15 @@ def _as_mask(given: Any) -> sw.Tensor:
     mask = tensor(given, "attention")
     if mask.dtype.kind == "b":
         return mask
-    looks = mask == 1
-    is_clear = looks | (mask == 0)
-    if not isinstance(given, sw.Tensor):
-        # Zeroes alone are right for a batch of empty histories, but hardly for every step.
-        is_clear &= looks.any()
-    message = (
-        "attention's mask has numbers other than 0 and 1, or is fixed at 0, so it may be one to add to the "
-        "scores. Pass booleans that are true where a query may look: for such a mask, that is mask == 0"
+    advice = (
+        "Pass booleans that are true where a query may look: mask == 0 for one that is to be added to the "
+        "scores, and mask == 1 for one of zeroes and ones"
     )
-    return sw.check(is_clear, message, looks)
+    nodes = mask._settle()
+    if not nodes.native.is_indicator(nodes.value(mask)):
+        raise sw.GraphError.of("attention", f"nothing shows whether a 0 in its mask hides a key. {advice}")
+    looks = mask == 1
+    return sw.check(looks | (mask == 0), f"attention's mask has numbers other than 0 and 1. {advice}", looks)
 
 
 def _chosen(init: Any, name: str, default: sw.init.Initializer) -> Any:

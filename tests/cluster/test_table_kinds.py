@@ -133,14 +133,14 @@ def test_the_first_record_of_an_older_table_is_warned_of(cluster):
             look_up(new, 16, shape=(16, 2))
 
 
-@known_issue("changed_hash_passes_at_the_first_night_after_an_upgrade")
-def test_a_table_with_no_record_keeps_its_hash():
+@known_issue("changed_remainder_passes_at_the_first_night_after_an_upgrade")
+def test_a_table_with_no_record_keeps_its_remainder():
     with sw.serial() as session:
-        look_up(session, 20)
-        # Release 0.2 kept no record.
+        look_up(session, 20, ids=abs)
+        # The last release kept no record of it.
         session._drop("t/hashed")
         try:
-            look_up(session, 19)
+            look_up(session, 19, ids=abs)
         except sw.GraphError:
             return
     expect_fixed(False, "another count was accepted")
@@ -222,10 +222,9 @@ def test_one_variable_that_starts_again_from_a_name_takes_what_that_is_now(night
         new.drop("teacher")
 
 
-def test_remainders_for_some_rows_or_other_tables_do_not_keep_a_table_from_growing(nights):
+def test_remainders_for_some_rows_do_not_keep_a_table_from_growing(nights):
     old, new = nights
     look_up(old, 7, ids=abs)
-    look_up(old, np.arange(8) + 3, ids=abs)
     old.save()
     look_up(new, 7, sw.init.warm(old.workspace, moved={"t": "append"}), shape=(25, 2), ids=abs)
     new.grow("t", 2)

@@ -28,23 +28,6 @@ def test_declarations_that_disagree_on_trainable_must_be_settled_before_an_optim
         assert session.read(table).any() != first
 
 
-@pytest.mark.parametrize("causal", [False, True])
-@pytest.mark.parametrize("dtype", ["float32", "int64"])
-def test_a_mask_that_may_be_meant_to_be_added_fails_the_step(session, dtype, causal):
-    x, mask, looks = (
-        sw.asarray([[2.0], [4.0], [6.0]]),
-        sw.Graph().input("mask", (3, 3), dtype),
-        np.tri(3, dtype=int),
-    )
-    step = session.compile(sw.nn.attention(0 * x, x, x, mask, causal=causal))
-    np.testing.assert_allclose(step.run({mask: looks}).value.ravel(), [2, 3, 4])
-    assert not step.run({mask: 0 * looks}).value.any()
-    with pytest.raises(sw.StepFailed, match="mask == 0"):
-        step.run({mask: np.where(looks, 0, -np.inf if dtype == "float32" else -10_000)})
-    with pytest.raises(sw.StepFailed, match="mask == 0"):
-        session.compile(sw.nn.attention(x, x, x, np.zeros((3, 3), dtype), causal=causal)).run()
-
-
 @pytest.mark.parametrize(
     ("value", "reason"),
     [(np.array([1e300, 0]), "do not fit"), (np.ma.array([1, 2], "f", mask=[0, 1]), "masked")],

@@ -7,6 +7,7 @@ import pytest
 from onnx import checker, parser
 
 import stepwise as sw
+from stepwise.onnx._weights import SIGNATURE
 
 BAGS = Path(__file__).parent / "fixtures/bags.onnx"
 
@@ -203,6 +204,34 @@ def test_two_models_do_not_share_weights_by_their_names(session):
     with pytest.raises(sw.GraphError, match="different prefixes"):
         sw.onnx.load(two, g)
     assert session.compile(sw.onnx.load(two, g, prefix="two.")(x)).run().value == [2]
+
+
+def test_a_model_does_not_take_another_variable_for_its_weight():
+    (g := sw.Graph()).variable("w", 1)
+    with pytest.raises(sw.GraphError, match="different prefixes"):
+        sw.onnx.load(model_of("g (float[1] x) => (float[1] y) <float[1] w = {1}> { y = Add(x, w) }"), g)
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+@pytest.mark.parametrize(
+    ("mark", "expected"),
+    [
+        ("CONSTANT_TENSOR target='c'", 7),
+        ("BUFFER target='c' persistent=False", 7),
+        ("BUFFER target='c' persistent=True", 3),
+    ],
+)
+@pytest.mark.filterwarnings("ignore:.*initializer")
+def test_a_modules_constants_are_always_those_of_the_file(mark, expected, is_warm):
+    def run(session, value, init=None):
+        weights = f"<float[1] w = {{{value}}}, float[1] c = {{{value + 1}}}>"
+        proto = model_of(f"g (float[1] x) => (float[1] y) {weights} {{ y = Sum(x, w, c) }}")
+        proto.graph.metadata_props.add(key=SIGNATURE, value=f"p_w: PARAMETER target='w'\nc_c: {mark}\n")
+        return session.compile(sw.onnx.load(proto, sw.Graph(init=init))([0.0])).run().value
+
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        run(monday, 1), monday.save()
+        assert (run(tuesday, 5, sw.init.warm("monday")) if is_warm else run(monday, 5)) == expected
 
 
 @pytest.mark.parametrize("shared", ["0, 0", "3, 4"])

@@ -59,3 +59,9 @@ def test_a_call_during_which_a_parameter_was_frozen_does_not_train_it():
     sw.optim.SGD(1).minimize(variable * 2)
     with pytest.raises(sw.GraphError, match="thawed"):
         sw.optim.SGD(1).minimize(result)
+
+
+def test_a_module_does_not_take_another_variable_for_its_weight():
+    (g := sw.Graph()).variable("w", ())
+    with pytest.raises(sw.GraphError, match="would take the place"):
+        load(g, SimpleNamespace(requires_grad=True))

@@ -1,6 +1,7 @@
 """Trained weights in a PyTorch module that predicts by itself."""
 
 import copy
+import io
 
 import numpy as np
 import pytest
@@ -57,3 +58,37 @@ def test_weights_that_do_not_fit_change_nothing():
     ):
         sw.torch.load_weights(module, weights)
     torch.testing.assert_close(module.state_dict(), before)
+
+
+def pair(*paddings):
+    module = Tables()
+    module.one.padding_idx, module.tied.padding_idx = paddings
+    return module
+
+
+def night(session, module):
+    keyed, asked = (
+        dict.fromkeys(["one.weight", "bag.weight"], sw.Keyed(capacity=64)),
+        torch.tensor([[2, 2, 5]]),
+    )
+    model = sw.torch.load(module, asked, sw.Graph(), keyed=keyed)
+    step = session.compile(out := model(asked), sw.optim.SGD(0.0).minimize(out.sum()))
+    step.run()
+    served = sw.torch.load_weights(module, model.state_dict(session))(asked).detach()
+    np.testing.assert_allclose(served, step.run().value, atol=1e-5)
+    return module
+
+
+@pytest.mark.filterwarnings("ignore:.*initializer")
+def test_a_key_that_has_become_the_padding_gives_zeroes_or_is_refused():
+    night(session := sw.serial(), pair(None, None))
+    night(session, pair(2, 2))
+    with pytest.raises(sw.GraphError, match="same padding_idx"):
+        night(session, pair(2, None))
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_torchscript_cannot_carry_a_table_by_key_and_does_not_crash():
+    script = torch.jit.trace(night(sw.serial(), Tables()), torch.tensor([[2, 2, 5]]))
+    with pytest.raises(RuntimeError, match="storage"):
+        torch.jit.load(io.BytesIO(script.save_to_buffer()))

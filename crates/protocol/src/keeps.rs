@@ -60,6 +60,9 @@ pub struct SavedVariableInfo {
     pub shards: u32,
     /// How many copies of each it was declared with.
     pub copies: u32,
+    /// What it is for, unless the leader is too old to say.
+    #[serde(default)]
+    pub role: Option<stepwise_graph::Role>,
 }
 
 /// What a checkpoint holds.

@@ -79,14 +79,14 @@ pub fn sources(graph: &Graph, value: Value, columns: &Columns) -> Vec<(Value, Co
             [(first, before_reshape(graph, value, first, columns))].into_iter().chain(lengths).collect()
         }
         op => {
-            let keeps_last =
+            let keeps_axes =
                 matches!(op, Op::Split { .. } | Op::Pure(Pure::Unary(_) | Pure::Binary(_) | Pure::Select(_)));
             let with_columns = |&input: &Value| {
-                let last = |at: usize| {
-                    let own = rank(input).checked_sub(1).filter(|_| keeps_last && at + 1 == rank(value))?;
+                let aligned = |at: usize| {
+                    let own = (at + rank(input)).checked_sub(rank(value)).filter(|_| keeps_axes)?;
                     (length(input, own) == length(value, at)).then_some(own)
                 };
-                (input, moved(&last))
+                (input, moved(&aligned))
             };
             // An integer that is computed from floats, and not cast, is a position or a count.
             let is_followed = |input: &&Value| !is_integer || graph.type_of(**input).dtype.is_integer();

@@ -175,6 +175,11 @@ impl PyGraph {
         ids::sources(&self.graph, VariableRef(variable), &names, ids::Reach { through_hashes, indirectly })
     }
 
+    /// See [`crate::masks::is_indicator`].
+    fn is_indicator(&self, mask: PyValue) -> bool {
+        crate::masks::is_indicator(&self.graph, values(vec![mask])[0])
+    }
+
     /// See [`Graph::set_role`].
     fn set_role(&mut self, variable: u32, role: &str, origin: &str) -> PyResult<()> {
         self.graph.set_role(VariableRef(variable), parse(&format!("{role:?}"), origin)?);

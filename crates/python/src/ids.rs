@@ -9,6 +9,8 @@ use crate::columns::{self, Columns};
 
 /// A node and one of its outputs.
 type Key = (u32, u16);
+/// The first and the last column that a feature takes, unless it takes all.
+type Place = Option<(usize, usize)>;
 /// Sums of constants may be exponentially many, so after this many visits none is followed.
 const MOST_VISITS_WITH_OFFSETS: usize = 1 << 18;
 /// How many operations in a row may make a constant.
@@ -30,8 +32,8 @@ pub struct Sources(
     bool,
     /// For each `hash(x) % n`, and each bare `x % n` of named values: `n`, the [`recipe`] of `x`, whether it is bare, and the offset.
     BTreeSet<(i64, String, bool, i64)>,
-    /// For each of those remainders, column by column: its [`feature`], `n` and the offset.
-    BTreeSet<(String, i64, i64)>,
+    /// For each of those remainders, column by column: the parts of its [`Feature`], `n` and the offset.
+    BTreeSet<(String, usize, Place, i64, i64)>,
     /// The named values, with their offsets.
     BTreeSet<(Key, i64)>,
     /// All the integers.
@@ -55,8 +57,7 @@ pub fn sources(graph: &Graph, table: VariableRef, names: &BTreeMap<Key, String>,
         named.extend(names.contains_key(&key).then_some((key, offset)));
         plain.extend(is_plain.then_some((key, offset)));
         let counts = counts(graph, value, reach);
-        remainders
-            .extend(counts.clone().map(|(x, counts)| (x.node.0, x.output, columns.clone(), counts, offset)));
+        remainders.extend(counts.is_some().then(|| (key, columns.clone(), offset)));
         let is_hash = name(graph, value) == "hash";
         has_hash |= is_hash;
         let is_opaque = matches!(
@@ -82,23 +83,29 @@ pub fn sources(graph: &Graph, table: VariableRef, names: &BTreeMap<Key, String>,
             pending.extend(sources.into_iter().map(|(it, own)| (it, own, offset, is_plain)));
         }
     }
-    for (node, output, columns, counts, offset) in remainders {
-        let x = Value { node: NodeId(node), output };
+    for ((node, output), columns, offset) in remainders {
+        let remainder = Value { node: NodeId(node), output };
+        let Some((x, operand, counts)) = counts(graph, remainder, reach) else { continue };
         let is_bare = name(graph, x) != "hash";
-        // Of several sizes, most are other tables'. Beside a lookup by the plain ids, a step away from those only picks among them.
+        // Beside a lookup by the plain ids, a step away from those only picks among them.
         let is_own = |roots: Vec<Key>| {
             let is_step = matches!(name(graph, x), "add" | "sub")
                 && roots.iter().any(|&it| plain.contains(&(it, offset)));
-            counts.len() == 1 && !roots.is_empty() && !is_step
+            !roots.is_empty() && !is_step
         };
         if !is_bare || is_own(named_roots(graph, x, names)) {
             let of = recipe(graph, x, names);
-            moduli.extend(counts.iter().map(|&it| (it, of.clone(), is_bare, offset)));
-            let last = graph.type_of(x).dims.len().checked_sub(1).and_then(|it| columns.get(&it));
-            let own =
-                (0..counts.len()).filter(|at| counts.len() == 1 || last.is_none_or(|it| it.contains(at)));
-            let of = feature(graph, x, &columns, names);
-            ranges.extend(own.map(|at| (of.clone(), counts[at], offset)));
+            let own = by_column(graph, remainder, &columns, operand, &counts)
+                .unwrap_or_else(|| counts.iter().map(|&it| (columns.clone(), it)).collect());
+            // Of several sizes, most are other tables'.
+            let held = if is_bare { own.iter().map(|it| it.1).collect() } else { counts };
+            moduli.extend(held.into_iter().map(|it| (it, of.clone(), is_bare, offset)));
+            for (columns, count) in own {
+                let sources = columns::sources(graph, remainder, &columns);
+                let columns = sources.into_iter().find(|it| it.0 == x).map(|it| it.1).unwrap_or_default();
+                let Feature { words, width, place } = feature(graph, x, &columns, names);
+                ranges.insert((words, width, place, count, offset));
+            }
         }
     }
     Sources(has_hash, moduli, ranges, named, integers)
@@ -130,13 +137,14 @@ fn numbers(graph: &Graph, value: Value) -> Option<Vec<i64>> {
     Some(kernels::cast(&fold(graph, value, MOST_FOLDED_DEPTH)?, DType::I64).ok()?.values::<i64>().to_vec())
 }
 
-/// For `x % n`, or `x & (n - 1)`, with a fixed `n`: `x`, and each `n`.
-fn counts(graph: &Graph, value: Value, reach: Reach) -> Option<(Value, Vec<i64>)> {
+/// For `x % n`, or `x & (n - 1)`, with a fixed `n`: `x`, the other operand, and each `n`.
+fn counts(graph: &Graph, value: Value, reach: Reach) -> Option<(Value, Value, Vec<i64>)> {
     let &[a, b] = &graph.node(value.node).inputs[..] else { return None };
-    let masked = |x, mask| Some((x, numbers(graph, mask)?.iter().map(|it| it.saturating_add(1)).collect()));
+    let masked =
+        |x, mask| Some((x, mask, numbers(graph, mask)?.iter().map(|it| it.saturating_add(1)).collect()));
     match name(graph, value) {
         "mod" if reach.indirectly || matches!(graph.node(b.node).op, Op::Pure(Pure::Constant(_))) => {
-            Some((a, numbers(graph, b)?))
+            Some((a, b, numbers(graph, b)?))
         }
         "and" if reach.indirectly => masked(a, b).or_else(|| masked(b, a)),
         _ => None,
@@ -145,30 +153,39 @@ fn counts(graph: &Graph, value: Value, reach: Reach) -> Option<(Value, Vec<i64>)
 
 /// The offset of a value's inputs. A constant with a number for each column gives each column its own.
 fn shifted(graph: &Graph, value: Value, columns: Columns, offset: i64) -> Vec<(Columns, i64)> {
-    let term = |of: Value, sign: i64| Some((numbers(graph, of)?, graph.type_of(of).dims.last(), sign));
+    let term =
+        |of: Value, sign: i64| Some((by_column(graph, value, &columns, of, &numbers(graph, of)?)?, sign));
     let found = match (name(graph, value), &graph.node(value.node).inputs[..]) {
         ("add", &[a, b]) => term(b, 1).or_else(|| term(a, 1)),
         ("sub", &[_, b]) => term(b, -1),
         _ => None,
     };
-    let Some((numbers, length, sign)) = found else { return vec![(columns, offset)] };
-    let plus = |number: i64| offset.wrapping_add(number.wrapping_mul(sign));
-    if let [number] = numbers[..] {
-        return vec![(columns, plus(number))];
+    let Some((terms, sign)) = found else { return vec![(columns, offset)] };
+    terms.into_iter().map(|(own, it)| (own, offset.wrapping_add(it.wrapping_mul(sign)))).collect()
+}
+
+/// Some columns of a value, each with the number that an `operand` has for it, if those lie along one axis.
+fn by_column(
+    graph: &Graph,
+    value: Value,
+    columns: &Columns,
+    operand: Value,
+    numbers: &[i64],
+) -> Option<Vec<(Columns, i64)>> {
+    if let &[number] = numbers {
+        return Some(vec![(columns.clone(), number)]);
     }
-    if length.and_then(|it| it.known()) != Some(numbers.len()) || numbers.len() > columns::MOST_COLUMNS {
-        return vec![(columns, offset)];
-    }
-    let last = graph.type_of(value).dims.len() - 1;
-    let wanted = (0..numbers.len()).filter(|at| columns.get(&last).is_none_or(|it| it.contains(at)));
+    let mut lengths = graph.type_of(operand).dims.iter().rev().map(|it| it.known());
+    let from_last =
+        lengths.position(|it| it == Some(numbers.len()) && numbers.len() <= columns::MOST_COLUMNS)?;
+    let axis = graph.type_of(value).dims.len() - 1 - from_last;
+    let wanted = (0..numbers.len()).filter(|at| columns.get(&axis).is_none_or(|it| it.contains(at)));
     let only = |at| {
-        columns
-            .iter()
-            .filter(|it| *it.0 != last)
-            .map(|(&axis, it)| (axis, it.clone()))
-            .chain([(last, [at].into())])
+        let mut own = columns.clone();
+        own.insert(axis, [at].into());
+        (own, numbers[at])
     };
-    wanted.map(|at| (only(at).collect(), plus(numbers[at]))).collect()
+    Some(wanted.map(only).collect())
 }
 
 /// The ids by which rows are taken from a variable, or from what is computed from it and has as many.
@@ -233,12 +250,27 @@ fn recipe(graph: &Graph, value: Value, names: &BTreeMap<Key, String>) -> String 
     words.join(" ")
 }
 
-/// As [`recipe`], for only some columns, and the same wherever in a matrix they are.
-fn feature(graph: &Graph, value: Value, columns: &Columns, names: &BTreeMap<Key, String>) -> String {
+/// What some columns of a value are made from.
+struct Feature {
+    /// As a [`recipe`], and the same wherever in a matrix they are.
+    words: String,
+    /// How many columns the named values have.
+    width: usize,
+    place: Place,
+}
+
+fn feature(graph: &Graph, value: Value, columns: &Columns, names: &BTreeMap<Key, String>) -> Feature {
+    let (mut width, mut place) = (0, BTreeSet::<usize>::new());
     let (mut pending, mut seen, mut words) = (vec![(value, columns.clone())], BTreeSet::new(), Vec::new());
     while let Some((value, columns)) = pending.pop() {
         if let Some(name) = names.get(&(value.node.0, value.output)) {
             words.push(name.clone());
+            let dims = &graph.type_of(value).dims;
+            // The first axis is that of the examples, unless no other has a fixed length.
+            let lengths = dims.iter().skip(1).filter_map(|it| it.known()).reduce(usize::saturating_mul);
+            width = width.max(lengths.or_else(|| dims.first()?.known()).unwrap_or(1));
+            let parts = columns.iter().rev().filter(|(axis, it)| dims[**axis].known() != Some(it.len()));
+            place.extend(parts.map(|it| it.1).min_by_key(|it| it.len()).into_iter().flatten());
         } else if seen.insert((value.node.0, value.output, columns.clone())) {
             match &graph.node(value.node).op {
                 Op::Pure(Pure::Dim { .. } | Pure::ReadBatch(_)) => continue,
@@ -252,7 +284,7 @@ fn feature(graph: &Graph, value: Value, columns: &Columns, names: &BTreeMap<Key,
             pending.extend(columns::sources(graph, value, &columns));
         }
     }
-    words.join(" ")
+    Feature { words: words.join(" "), width, place: place.first().copied().zip(place.last().copied()) }
 }
 
 /// The named values that one is computed from, but for those that only give it a length or random numbers.

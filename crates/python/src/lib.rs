@@ -5,6 +5,7 @@ mod convert;
 mod data;
 mod graph;
 mod ids;
+mod masks;
 mod recycler;
 mod serving;
 mod session;

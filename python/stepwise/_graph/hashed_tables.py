@@ -4,7 +4,6 @@ A table means nothing under another hash, and its shape need not show the change
 ids feed has a variable `NAME/hashed`, which no step uses, and which each compile compares. If that
 lists several hashes, then each feature has a record of the same form too, `NAME/hashed/DIGEST`, of its own.
 Hashes that ids go through before the one that gives their rows are in `NAME/hashed/earlier`.
-A feature that is hashed to only some rows has one more record of its own, which says where those begin.
 """
 
 from __future__ import annotations
@@ -18,6 +17,7 @@ from typing import TYPE_CHECKING, NamedTuple
 import numpy as np
 
 from stepwise._graph.lock import exclusive
+from stepwise._graph.offsets import Offsets, refuse_other_offsets
 from stepwise._graph.origin import graph_error, user_line
 from stepwise._graph.tables import is_by_key
 from stepwise.errors import Denied, GraphError
@@ -87,8 +87,8 @@ class _Sources(NamedTuple):
     """Whether there is a `sw.hash`."""
     hashes: set[tuple[str, Hash, int]]
     """Each on the way to the table, with what it is of and its offset."""
-    ranges: set[tuple[str, int, int]]
-    """The same, for each column of a matrix by itself: what it is of, its count and its offset."""
+    ranges: set[tuple[str, int, tuple[int, int] | None, int, int]]
+    """The same by column: what it is of, that one's width, the columns, the count and the offset."""
 
 
 @exclusive
@@ -109,7 +109,8 @@ def _sources(table: Variable, by_source: bool, through_hashes: bool, indirectly:
             return _Sources(has_hash, set(), set())
         own = {(names[value], columns[value], offset) for value, offset in named if value in columns}
         others = {(of, Hash(n, 0, False, is_bare), offset) for n, of, is_bare, offset in moduli if n > 0}
-        return _Sources(has_hash, own | others, ranges | {(of, it.buckets, offset) for of, it, offset in own})
+        whole = {(of, 1, None, it.buckets, offset) for of, it, offset in own}
+        return _Sources(has_hash, own | others, ranges | whole)
 
     # What comes indirectly is an earlier hash beside any that gives rows: older records have only those.
     found = follow(indirectly)
@@ -169,7 +170,7 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     may_mask = "and" in operations and operations & {"gather", "one_hot"}
     if graph is None or not (may_mask or operations & {"read_batch", "mod"}):
         return
-    tables, earlier = {}, {}
+    tables, earlier, offsets = {}, {}, {}
     is_fed, updated = "read_batch" not in operations, set(step.native.updated_variables())
     for table in (graph.variables[name] for name in sorted(set(step.native.read_variables()))):
         is_of_model = table._role in (None, "Weight") and table.name not in graph._tallies
@@ -180,7 +181,8 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
             tables[table.name + RECORD] = _Record(table, hashes, is_fed=is_fed and not before)
         if before:
             earlier[table.name + _EARLIER] = _Record(table, before, is_absolute=True)
-        earlier |= _offset_records(table, is_fed and table.name not in updated) if hashes else {}
+        if hashes and (own := _offsets(table, is_fed and table.name not in updated)).ranges:
+            offsets[table.name + RECORD] = own
     if not tables:
         return
     held = {info.name for info in session.variables()}
@@ -194,11 +196,13 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     for name, recorded in _compare(session, graph, tables, held).items():
         if len(recorded) > 1:
             features |= _feature_records(tables[name].table)
-    if absent - held:
+    if absent - held and not graph.hashes_unchanged:
         _warn_of_trust(session, {name: tables[name] for name in sorted(absent - held)})
     try:
         if features:
             _compare(session, graph, features, held)
+        if offsets:
+            refuse_other_offsets(session, offsets)
     except GraphError:
         # A step that is refused must leave no record of its new features, whose hashes may be wrong too.
         for info in session.variables():
@@ -241,37 +245,25 @@ def _fitting(table: Variable, hashes: set[Hash]) -> list[Hash]:
 
 def _feature_records(table: Variable) -> dict[str, _Record]:
     """A column with a `source` has a record under each of its names, so that either may change."""
-    return _by_feature(table, _features(table, False)[1] | _features(table, True)[1], is_absolute=False)
-
-
-def _offset_records(table: Variable, is_scored: bool) -> dict[str, _Record]:
-    """The rows of each feature that has only some. The table's record has those that are reserved.
-
-    A name that has several offsets, as a fed matrix does, tells no feature from another. Nor does that of the
-    one input of a step that only scores.
-    """
-    sources = _sources(table, False, False).ranges | _sources(table, True, False).ranges
-    reserved = {
-        (it.buckets - it.reserve, it.reserve) for it in hashes_of(table)[1] if it.is_bare and it.reserve
-    }
-    offsets = defaultdict(set)
-    for of, count, offset in sources:
-        if 0 < count < len(table) and (count, offset) not in reserved and abs(offset) < len(table):
-            offsets[of].add(Hash(offset + count, offset, False))
-    ranges = {(of, it) for of, own in offsets.items() for it in own if len({it.reserve for it in own}) == 1}
-    return {} if is_scored and len(offsets) == 1 else _by_feature(table, ranges, is_absolute=True)
-
-
-def _by_feature(table: Variable, found: set[tuple[str, Hash]], is_absolute: bool) -> dict[str, _Record]:
     by_feature = defaultdict(set)
-    for feature, it in found:
+    for feature, it in _features(table, False)[1] | _features(table, True)[1]:
         by_feature[feature].add(it)
     records = {}
     for feature, hashes in sorted(by_feature.items()):
-        digest = hashlib.sha256(feature.encode()).hexdigest()[:12] + "-rows" * is_absolute
+        digest = hashlib.sha256(feature.encode()).hexdigest()[:12]
         if fitting := _fitting(table, hashes):
-            records[f"{table.name}{RECORD}/{digest}"] = _Record(table, fitting, feature, is_absolute)
+            records[f"{table.name}{RECORD}/{digest}"] = _Record(table, fitting, feature)
     return records
+
+
+def _offsets(table: Variable, is_scored: bool) -> Offsets:
+    """Of each feature that has only some of the rows. The table's record has those that are reserved."""
+    found = _sources(table, False, False).ranges | _sources(table, True, False).ranges
+    reserved = {
+        (it.buckets - it.reserve, it.reserve) for it in hashes_of(table)[1] if it.is_bare and it.reserve
+    }
+    partial = (it for it in found if 0 < it[-2] < len(table) and abs(it[-1]) < len(table))
+    return Offsets(table, (it for it in partial if it[-2:] not in reserved), is_scored)
 
 
 def _compare(
@@ -294,7 +286,9 @@ def _compare(
     for name, before in recorded.items():
         table, hashes, feature, _, is_fed = wanted[name]
         guards = [Hash(it.buckets, 0, False, True) for it in before if it.is_column and is_fed]
-        if not set(hashes).issubset(before + guards):
+        # A full record says nothing of those that come after its last.
+        compared = [it for it in hashes if len(before) < _MOST_HASHES or it <= max(before)]
+        if not set(compared).issubset(before + guards):
             counted = (it._replace(buckets=it.buckets or len(table)) for it in before)
             listed = " and ".join(map(str, counted)) or "other ids"
             which = f" of {feature!r:.80}" if feature else ""

@@ -41,6 +41,8 @@ class WarmStarts:
         """The variables that were declared not to be trainable, as state and counters are."""
         self.own: dict[str, Any] = {}
         """The number or the random initializer that each variable has apart from a source, if it has one."""
+        self._arrays: dict[str, Any] = {}
+        """The initial arrays of those that are not trainable, if "append" may need them."""
         self.attached: dict[str, bool] = {}
         """The variables that follow another even if state does not, and whether its source must have them."""
         self.counts_for: dict[str, str] = {}
@@ -48,7 +50,7 @@ class WarmStarts:
         self.meanings: dict[tuple[str, str | None], set[str]] = {}
         """By a workspace and a name, the checkpoints that the name has stood for in this graph's compiles."""
         self.unsteady: set[str] = set()
-        """The variables whose first values differ in each process. They never come from a source."""
+        """The variables whose first values may differ in each process. They never come from a source."""
 
     def __contains__(self, name: str) -> bool:
         return name in self._imports
@@ -75,6 +77,10 @@ class WarmStarts:
     def fit_of(self, name: str) -> Any:
         """The native fit of a variable's warm start, if it has one."""
         return None if (plan := self._plan(name)) is None else plan.fit
+
+    def planned_source(self, name: str) -> dict[str, Any]:
+        """The native source of a variable's warm start, which is empty if it has none."""
+        return {} if (plan := self._plan(name, fits=False)) is None else plan.source
 
     def own_checkpoint(self, name: str) -> dict[str, Any] | None:
         """The checkpoint that a variable is to start from, unless it only follows another variable."""
@@ -116,6 +122,8 @@ class WarmStarts:
                 self._bookkeeping.add(name)
         if isinstance(init, Initializer) or (not isinstance(init, Import) and not np.ndim(init)):
             self.own.setdefault(name, init)
+        elif not trainable and not isinstance(init, Import) and self._default and self._default.moved:
+            self._arrays.setdefault(name, init)
 
     def apply(self, step: _core.Step, trains: bool) -> _core.Step:
         """The step, with a source and a fit for each of its variables that has a warm start."""
@@ -167,7 +175,7 @@ class WarmStarts:
                 return self._following(variable, leader)
             if self._default is not None and not self._counts_one_run(name):
                 own = self.own.get(name)
-                if isinstance(found := self._default(name, own or 0), Import):
+                if isinstance(found := self._default(name, self._arrays.get(name, own or 0)), Import):
                     start = dataclasses.replace(found, is_optional=own is not None)
         if start is None:
             return None

@@ -166,7 +166,14 @@ def contents(
 ) -> tuple[Checkpoint, list[SavedVariable]]:
     fields = connection.call({"Contents": {"workspace": workspace, "checkpoint": checkpoint, "owner": owner}})
     return Checkpoint.from_wire(fields["checkpoint"]), [
-        SavedVariable(it["name"], np.dtype(it["dtype"]), tuple(it["shape"]), it["shards"], it["copies"])
+        SavedVariable(
+            it["name"],
+            np.dtype(it["dtype"]),
+            tuple(it["shape"]),
+            it["shards"],
+            it["copies"],
+            it["role"] == "Unknown",
+        )
         for it in fields["variables"]
     ]
 

@@ -9,6 +9,7 @@ import contextlib
 import contextvars
 import functools
 import json
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from stepwise._graph import hashed_tables
@@ -54,6 +55,12 @@ def refuse_other_kinds(session: Session, built: BuiltStep) -> None:
             problem = _in_checkpoint(session, table, saved, variables)
         if not problem and "File" in source and _is_plain(table) and _has_keys(session, **source["File"]):
             problem = f"it starts from {_LOST_KEYS}"
+        if not problem and _lacks_record(table, held, sources.get(table.name, {}), contents):
+            problem = (
+                "release 0.2 made it, and did not record how ids were hashed to its rows. Under another hash "
+                "nearly every id would get another's row. If every count and offset is as it was then, set "
+                "`graph.hashes_unchanged = True` before the compile, which then records them"
+            )
         if problem:
             raise graph_error(f"variable {table.name!r}", problem)
 
@@ -89,6 +96,28 @@ def _in_workspace(table: Variable, held: dict[str, VariableInfo], is_warm: bool)
     if has_index and is_warm:
         return f"its rows would come from its source, but not its keys: call session.drop({index!r})"
     return None
+
+
+def _lacks_record(
+    table: Variable,
+    held: dict[str, VariableInfo],
+    source: dict[str, Any],
+    contents: Callable[..., dict[str, SavedVariable]],
+) -> bool:
+    """Whether only the user knows a table's hash. One that `dd8ab6c7` left unrecorded needs no word."""
+    graph, info, saved = table.graph, held.get(table.name), source.get("Checkpoint")
+    if graph.hashes_unchanged or not table.trainable or table.name + hashed_tables.RECORD in held:
+        return False
+    is_old = info is not None and info._is_of_0_2
+    if saved and not is_old and (info is None or info.provenance):
+        checkpoint = info.provenance.version if info and info.provenance else saved["checkpoint"]
+        variables, name = contents(saved["workspace"], checkpoint, saved["owner"]), saved["variable"]
+        is_old = (
+            name in variables and variables[name]._is_of_0_2 and name + hashed_tables.RECORD not in variables
+        )
+    return is_old and any(
+        not it.is_bare and it.buckets <= len(table) for it in hashed_tables.hashes_of(table)[1]
+    )
 
 
 def _in_checkpoint(

@@ -136,6 +136,7 @@ class SavedVariable:
     shape: tuple[int, ...]
     shards: int
     copies: int = 1
+    _is_of_0_2: bool = field(default=False, compare=False, repr=False)
 
 
 @dataclass(frozen=True)
@@ -199,6 +200,8 @@ class VariableInfo:
     _role: Literal["Weight", "State", "Sparse", "Unknown"] = field(
         default="Unknown", compare=False, repr=False
     )
+    _is_of_0_2: bool = field(default=False, compare=False, repr=False)
+    """Whether the leader says that it has no role. Every later release gives one."""
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
@@ -207,7 +210,8 @@ class VariableInfo:
         held = tuple(fields["homes"]), tuple(map(tuple, fields["standbys"]))
         divided = fields["shards"], tuple(fields["first_rows"])
         began, replaces = Provenance.from_wire(fields["provenance"]), fields["replaces_saved"]
-        return cls(*declared, *held, *divided, began, replaces, fields["id"], fields["role"])
+        role, is_old = fields["role"] or "Unknown", fields["role"] == "Unknown"
+        return cls(*declared, *held, *divided, began, replaces, fields["id"], role, is_old)
 
 
 @dataclass(frozen=True)

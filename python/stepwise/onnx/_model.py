@@ -25,7 +25,7 @@ from stepwise.onnx._support import UnsupportedModel, survey
 from stepwise.onnx._tracer import Tracer
 from stepwise.onnx._training import NEEDS_WORD, lost_gradients, lost_weights
 from stepwise.onnx._values import DTYPES, Value, as_tensor, without_gradient
-from stepwise.onnx._weights import parameters, shard_tables
+from stepwise.onnx._weights import constants, parameters, shard_tables
 
 Source = str | os.PathLike[str] | bytes | ModelProto
 
@@ -129,6 +129,17 @@ class Model:
         self._refusal = "; ".join(found)
         floats = {name: x for name, x in self._arrays.items() if x.dtype.kind == "f"}
         self._weights = [name for name, x in floats.items() if x.ndim or name in usual | self._trainable]
+        if listed := sorted(constants(proto, self._trainable & {*floats}) - usual):
+            raise graph_error(
+                "onnx.load", f"{listed} are constants of the module: to train one, make it a parameter"
+            )
+        self._names = {name: prefix + name for name in self._weights}
+        """Those of the variables. A constant's has a digest, so that no earlier file's is taken for it."""
+        self._fixed = constants(proto, self._weights) - usual
+        for name in self._fixed:
+            self._names[name] += (
+                f"#{zlib.crc32(repr(floats[name].shape).encode() + floats[name].tobytes()):08x}"
+            )
         self._constants = {prefix + name: name for name in floats.keys() - set(self._weights)}
         """The scalars that only a list could make weights, by the names that their variables would have."""
         self._shards = (
@@ -216,7 +227,7 @@ class Model:
     def _claim(self, graph: sw.Graph) -> None:
         """Equal values show that two models share a weight on purpose, but zeroes or ones alone do not."""
         arrays, claims = (
-            {self._prefix + it: self._arrays[it].ravel() for it in self._weights},
+            {self._names[it]: self._arrays[it].ravel() for it in self._weights},
             graph._onnx_claims,
         )
         own = {name: zlib.crc32(x.data) for name, x in arrays.items()}
@@ -227,10 +238,11 @@ class Model:
             taken += [
                 it for it in shared if it in trained or getattr(graph.variables.get(it), "trainable", False)
             ]
+        taken += [it for it in own if it in graph.variables and it not in claims]
         if taken:
             raise graph_error(
                 "onnx.load",
-                f"another model in this graph also has a weight {taken[0]!r}, and the two would share it. "
+                f"another model in this graph also has a variable {taken[0]!r}, and the two would share it. "
                 "Give them different prefixes. To replace that model, begin again with a new sw.Graph()",
             )
         claims |= own
@@ -241,8 +253,10 @@ class Model:
         for name in self._weights:
             x, shards = self._arrays[name], self._shards.get(name, 1)
             variables[name] = graph.variable(
-                self._prefix + name, x.shape, x.dtype, x, shards, name in self._trainable
+                self._names[name], x.shape, x.dtype, x, shards, name in self._trainable
             )
+            if name in self._fixed:
+                graph._warm_starts.unsteady.add(self._names[name])
             variables[name]._refusal = NEEDS_WORD if self._needs_word else None
         return variables
 

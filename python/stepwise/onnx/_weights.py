@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -22,14 +22,23 @@ def parameters(proto: ModelProto, arrays: Mapping[str, np.ndarray]) -> set[str]:
     floats = {name: x for name, x in arrays.items() if x.dtype.kind == "f"}
     if marked := set(re.findall(r"PARAMETER target='([^']*)'", note(proto.graph, SIGNATURE))):
         # The exporter gives a transposed weight and attention's fixed scale the same kind of name.
-        sources = {
-            value.name: re.findall(r"'([^']*)'", note(value, FOLDED_FROM)) for value in proto.graph.value_info
-        }
+        sources = _folded_from(proto)
         if found := {name for name in floats if marked & {name, *sources.get(name, ())}}:
             return found
     norms = [node for node in walk(proto.graph.node) if node.op_type == "BatchNormalization"]
     statistics = {name for node in norms for name in node.input[3:]}
     return {name for name, x in floats.items() if x.ndim and np.isfinite(x).all()} - statistics
+
+
+def constants(proto: ModelProto, names: Iterable[str]) -> set[str]:
+    """Those initializers that the exporter's notes show to be of the module's code, and not of its state."""
+    signature, sources = note(proto.graph, SIGNATURE), _folded_from(proto)
+    state = set(re.findall(r"(?:PARAMETER|BUFFER) target='([^']*)'(?! persistent=False)", signature))
+    return {name for name in names if signature and state.isdisjoint([name, *sources.get(name, ())])}
+
+
+def _folded_from(proto: ModelProto) -> dict[str, list[str]]:
+    return {it.name: re.findall(r"'([^']*)'", note(it, FOLDED_FROM)) for it in proto.graph.value_info}
 
 
 def note(part: Any, key: str) -> str:

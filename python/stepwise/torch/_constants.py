@@ -23,11 +23,16 @@ class Constants:
     """Those of one model."""
 
     def __init__(self, tracer: Tracer, variables: Mapping[str, sw.Variable]) -> None:
-        self._tracer = tracer
+        self._tracer, self._variables = tracer, variables
         self._buffers = {variables[name].name: name for name in tracer.unsaved}
         """Each buffer that may be one, by its variable's name."""
         self._are_guarded: dict[str, bool] = {}
         """For each that has any updates, whether all of them check that they change nothing."""
+
+    def values(self) -> dict[sw.Variable, np.ndarray]:
+        """Those that are taken for constants so far, by their variables."""
+        weights = self._tracer.weights
+        return {self._variables[it]: to_array(weights[it].tensor) for it in sorted(self._tracer.constants())}
 
     def guard(self, variable: sw.Variable, kind: str, operands: tuple[Any, ...]) -> tuple[sw.Tensor, ...]:
         """Has an assignment to a constant fail its step, unless it changes nothing."""

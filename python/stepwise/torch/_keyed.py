@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import dataclasses
-from collections.abc import Callable, Mapping
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -12,7 +12,11 @@ import stepwise as sw
 from stepwise._graph.nodes import setting
 from stepwise._graph.origin import graph_error
 from stepwise.init import distribution_of
+from stepwise.keyed import homes_of
 from stepwise.torch._translate.rules.table import lookups
+
+if TYPE_CHECKING:
+    from stepwise._session.built import BuiltStep
 
 
 def declare(
@@ -44,6 +48,26 @@ def declare(
         init=first if is_warm else fresh,
         dtype=dtype,
     )
+
+
+def paddings_of(module: Any, names: Iterable[str]) -> set[int | None]:
+    """The `padding_idx` of each embedding that has a weight under one of its names."""
+    from torch.nn import Embedding, EmbeddingBag
+
+    owners = (module.get_submodule(it.rpartition(".")[0]) for it in names)
+    return {it.padding_idx for it in owners if isinstance(it, Embedding | EmbeddingBag)}
+
+
+def refuse_held_padding(table: sw.nn.KeyedEmbedding, session: sw.Session, step: BuiltStep, _: object) -> None:
+    """For tied embeddings that differ in their padding. A server cannot tell that the key's row is hidden."""
+    if table.padding is None or table.keys.name not in step.declared:
+        return
+    if table.padding in session.read(table.keys, homes_of(np.array([table.padding]), len(table.keys))):
+        raise graph_error(
+            table._operation,
+            f"its padding key {table.padding} has a row from earlier training, which a server would use. "
+            "Give all the embeddings that share it the same padding_idx",
+        )
 
 
 class ByKey:

@@ -47,7 +47,10 @@ class KeyedWeight(torch.Tensor):
     def __new__(cls: type, rows: torch.Tensor, keys: torch.Tensor, shape: torch.Size) -> KeyedWeight:
         # A view of an ordinary tensor must be one too.
         with torch.inference_mode(False):
-            self = torch.Tensor._make_wrapper_subclass(cls, shape, dtype=rows.dtype, device=rows.device)
+            # TorchScript would save a storage of any other size from a null pointer.
+            self = torch.Tensor._make_wrapper_subclass(
+                cls, shape, dtype=rows.dtype, device=rows.device, storage_size=0
+            )
         self.rows, self.keys = rows, keys
         return self
 

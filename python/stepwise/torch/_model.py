@@ -19,6 +19,7 @@ from stepwise._graph.origin import graph_error
 from stepwise.torch import _keyed, _namesakes
 from stepwise.torch._padding import OldPadding, draws_as_before
 from stepwise.torch._program import UnsupportedModel
+from stepwise.torch._stale_buffers import refuse_stale
 from stepwise.torch._translate.calls import Calls
 from stepwise.torch._translate.rules import RULES
 
@@ -138,6 +139,7 @@ class Model:
         constants = Constants(self._tracer, self.variables)
         graph._write_checks.append(constants.refuse_writes)
         graph._update_guards.append(constants.guard)
+        graph._compile_checks.append(functools.partial(refuse_stale, constants.values))
         saved = [self.variables[name] for name, it in self._tracer.weights.items() if it.saved_as]
         graph._compile_checks.append(functools.partial(create_the_rest, saved))
 
@@ -299,6 +301,8 @@ class Model:
                     self.graph, prefix + names[0], owner, keyed[key], count, default, first, dtype
                 )
                 self.keyed[key], variable = table, table.weight
+                if len(_keyed.paddings_of(self._module, names)) > 1:
+                    self.graph._compile_checks.append(functools.partial(_keyed.refuse_held_padding, table))
             else:
                 variable = self.graph.variable(prefix + names[0], shape, dtype, first, count)
             variable.trainable = tensor.requires_grad

@@ -22,6 +22,15 @@ def refuse_taken(graph: sw.Graph, tensors: Mapping[str, Any]) -> None:
                     "and the two would share it. Give them different prefixes. To replace that module, begin "
                     "again with a new sw.Graph(). To share the weights, load one module and call it twice",
                 )
+    claimed_names = {it.name for claimed in graph._torch_claims for it in claimed}
+    for name in sorted(tensors.keys() & graph.variables.keys() - claimed_names):
+        # A load that failed part of the way may have left it.
+        if (variable := graph.variables[name])._original is not tensors[name]:
+            raise graph_error(
+                "torch.load",
+                f"the variable {name!r} was declared at {variable.origin}, and would take the place of the "
+                "module's weight. Give the module a prefix, or pass init= to start that weight otherwise",
+            )
 
 
 def claim(graph: sw.Graph, tensors: Mapping[sw.Variable, Any]) -> None:

@@ -8,7 +8,9 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import numpy as np
 
 from stepwise._graph.tables import KEYS, WAYS
+from stepwise._graph.upkeep import NO_KEY
 from stepwise.errors import InvalidRequest
+from stepwise.torch._keyed import paddings_of
 
 if TYPE_CHECKING:
     import torch
@@ -73,6 +75,9 @@ def load_weights(module: M, weights: Mapping[str, Any], *, prefix: str = "") -> 
                     tensor.data = tensor.contiguous()
                 tensor.copy_(value)
                 continue
+            if len(paddings := paddings_of(module, places)) == 1 and None not in paddings:
+                # The key may have a row from before it became the padding.
+                keys[keys == paddings.pop()] = NO_KEY
             rows = torch.cat([value, value.new_zeros(2, value.shape[1])]).to(tensor.device, tensor.dtype)
             table = torch.nn.Parameter(
                 KeyedWeight(rows, torch.from_numpy(keys), tensor.shape), requires_grad=False

@@ -444,7 +444,7 @@ fn describe(cx: &Context, workspace: WorkspaceId, id: VariableId) -> VariableInf
         first_rows,
         homes,
         standbys,
-        role: *role,
+        role: Some(*role),
         provenance: entry.declaration.provenance.clone(),
         replaces_saved: !metadata.is_saved(id)
             && metadata.base().is_some_and(|it| it.variable(name).is_some()),

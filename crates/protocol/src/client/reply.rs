@@ -167,9 +167,9 @@ pub struct VariableInfo {
     /// Whether the checkpoint last saved or restored has an earlier variable of its name.
     #[serde(default)]
     pub replaces_saved: bool,
-    /// What it is for.
+    /// What it is for, unless the leader is too old to say.
     #[serde(default)]
-    pub role: stepwise_graph::Role,
+    pub role: Option<stepwise_graph::Role>,
 }
 
 /// Fills in the steps and the keys of any losses in the leader's answer.

@@ -104,7 +104,7 @@ impl PyInterpreter {
             standbys: Vec::new(),
             provenance: Default::default(),
             replaces_saved: false,
-            role: variable.role,
+            role: Some(variable.role),
             name: variable.name.clone(),
             dtype: variable.dtype,
             shape: variable.shape.clone(),

@@ -14,6 +14,7 @@ from stepwise._graph.graph import Implied
 from stepwise._graph.nodes import Scope, ambient, setting, watchers
 from stepwise._graph.origin import graph_error
 from stepwise.torch._program import Program
+from stepwise.torch._stale_buffers import HAS_CHANGED
 from stepwise.torch._translate.rules import Context
 from stepwise.torch._translate.rules.table import checked
 from stepwise.torch._translate.translator import Translated, translate
@@ -51,9 +52,7 @@ class Calls(Implied):
     def watch_unsaved(self, name: str) -> None:
         """Has steps record a change of the buffer, and fail if they take it for a constant after one."""
         with self._graph.place():
-            flag = self._graph.variable(
-                f"{self._variables[name].name}/has_changed", (), "bool", trainable=False
-            )
+            flag = self._graph.variable(self._variables[name].name + HAS_CHANGED, (), "bool", trainable=False)
         self._has_changed[name] = flag._used_as("State")
 
     def add(self, program: Program, inputs: Sequence[sw.Tensor]) -> list[Any]:

@@ -27,10 +27,17 @@ pub fn checkpoint_contents(
     let state =
         source.choose_checkpoint(checkpoint.as_deref()).map_err(|why| Error::Checkpoint(about(why)))?;
     let variables = state.variables.values().map(|saved| {
-        let &Variable { ref name, dtype, ref shape, shards, copies, .. } = &saved.declaration.variable;
+        let &Variable { ref name, dtype, ref shape, shards, copies, role, .. } = &saved.declaration.variable;
         // A later graph may have asked for more copies, which only the catalog records.
         let copies = source.variable(name).map_or(copies, |(_, entry)| copies.max(entry.copies));
-        SavedVariableInfo { name: name.clone(), dtype, shape: shape.clone(), shards, copies }
+        SavedVariableInfo {
+            name: name.clone(),
+            dtype,
+            shape: shape.clone(),
+            shards,
+            copies,
+            role: Some(role),
+        }
     });
     Ok(CheckpointContents { checkpoint: source.summary_of(state), variables: variables.collect() })
 }

@@ -1,0 +1,11 @@
+# A warm start with "append" fills a padding row with random numbers
+
+**Found by** the last test pass on clients, at `f19ea620`.
+
+**How it showed.** `nn.Embedding(n + 1, d, padding_idx=n)` gained items, and padding then added to every pooled history.
+
+**Cause.** An array gave only its mean and deviation.
+
+**Fix.** If the array has one row of zeroes, that stays zero.
+
+**Test.** `tests/cluster/test_appended_arrays.py`.

@@ -1,0 +1,26 @@
+"""What a warm start with "append" makes of a variable's own array."""
+
+import numpy as np
+import pytest
+
+import stepwise as sw
+
+
+def appended(before, own, trainable=True):
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        monday.write(sw.Graph().variable("v", before.shape), before)
+        monday.save()
+        g = sw.Graph(init=sw.init.warm("monday", moved={"v": "append"}))
+        return tuesday.read(g.variable("v", own.shape, init=own, trainable=trainable))
+
+
+def test_one_that_is_not_trainable_gives_the_rest_too():
+    assert appended(np.full(3, 2.0), np.ones(5), trainable=False).tolist() == [2, 2, 2, 1, 1]
+
+
+@pytest.mark.parametrize(("shape", "padding"), [((9, 2), 8), ((5, 3), 0)])
+def test_its_padding_row_stays_zero(shape, padding):
+    before, own = np.ones((5, 2)), np.random.default_rng(0).normal(size=shape)
+    before[0] = own[padding] = 0
+    after = appended(before, own)
+    assert not after[padding].any() and np.delete(after, [0, padding], axis=0).all()
