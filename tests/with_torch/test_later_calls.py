@@ -189,6 +189,42 @@ def test_a_module_from_the_meta_device_can_be_called_once_it_has_its_weights(ass
     np.testing.assert_allclose(found, module(IDS).detach(), atol=1e-5)
 
 
+class Masked(nn.Linear):
+    def __init__(self, device="cpu"):
+        super().__init__(4, 1, device=device)
+        self.register_buffer("mask", torch.arange(4.0), persistent=False)
+
+    def forward(self, x):
+        return super().forward(x * self.mask)
+
+
+@pytest.mark.parametrize("mask", [[1.0, 0, 0, 1], [2.0]])
+def test_a_constant_buffer_that_is_assigned_is_followed(mask):
+    model = sw.torch.load(module := Masked(), x := torch.ones(3, 4), sw.Graph())
+    model(x)
+    module.mask = torch.tensor(mask)
+    np.testing.assert_allclose(sw.serial().compile(model(x)).run().value, module(x).detach(), atol=1e-5)
+
+
+def test_one_that_to_empty_has_replaced_must_get_its_values_back():
+    model = sw.torch.load(module := Masked("meta"), x := torch.ones(3, 4), sw.Graph())
+    module.to_empty(device="cpu").load_state_dict(model.state_dict(session := sw.serial()))
+    module.mask.fill_(7)
+    with pytest.raises(sw.torch.UnsupportedModel, match="to_empty"):
+        model(x)
+    module.mask = torch.arange(4.0)
+    np.testing.assert_allclose(session.compile(model(x)).run().value, module(x).detach(), atol=1e-5)
+
+
+def test_a_call_leaves_a_table_of_16_bits_the_values_that_it_has_since_been_given():
+    model = sw.torch.load(
+        module := nn.Embedding(9, 4, dtype=torch.bfloat16), ids := torch.arange(4), sw.Graph()
+    )
+    nn.init.ones_(module.float().weight)
+    model(ids, training=False)
+    assert module.weight.equal(torch.ones(9, 4))
+
+
 def test_an_id_is_not_rounded_by_an_example_of_floats():
     module, g = Function(lambda x, time: x[:, 0].long() % 2 + time.log()), sw.Graph()
     model = sw.torch.load(module, (torch.ones(3, 2), torch.ones(3)), g)

@@ -210,8 +210,10 @@ class VariableInfo:
         held = tuple(fields["homes"]), tuple(map(tuple, fields["standbys"]))
         divided = fields["shards"], tuple(fields["first_rows"])
         began, replaces = Provenance.from_wire(fields["provenance"]), fields["replaces_saved"]
-        role, is_old = fields["role"] or "Unknown", fields["role"] == "Unknown"
-        return cls(*declared, *held, *divided, began, replaces, fields["id"], role, is_old)
+        role: Any = fields["role"] or "Unknown"
+        return cls(
+            *declared, *held, *divided, began, replaces, fields["id"], role, fields["role"] == "Unknown"
+        )
 
 
 @dataclass(frozen=True)

@@ -30,12 +30,14 @@ class HalfTables:
     @contextlib.contextmanager
     def widened(self) -> Iterator[None]:
         """Makes them float32 for a while."""
+        # The program may have given a weight other data since, as `float()` does.
+        present = [(weight, weight.data) for weight, _ in self._own.values()]
         try:
             for weight, data in self._own.values():
                 weight.data = self._wide[storage_of(data)].view(data.shape)
             yield
         finally:
-            for weight, data in self._own.values():
+            for weight, data in present:
                 weight.data = data
 
 

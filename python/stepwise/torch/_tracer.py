@@ -117,14 +117,27 @@ class Tracer:
             raise UnsupportedModel(
                 ["weights have been tied since it was loaded: load it again, in a new graph"]
             )
-        for name, tensor in held.items():
-            old = self.weights[name].tensor
-            # A table by key that is being served has another kind, and a constant must keep its values.
-            if type(tensor) is type(old) and tensor.shape == old.shape and name not in self._foldable:
+        olds = {name: self.weights[name].tensor for name in held}
+        # A table by key that is being served has another kind.
+        new = {name: it for name, it in held.items() if it is not olds[name] and type(it) is type(olds[name])}
+        if any(olds[name].is_meta and not it.is_meta for name, it in new.items()):
+            constants = self._foldable & new.keys()
+            if lost := sorted(it for it in constants if not torch.equal(new[it].cpu(), olds[it].cpu())):
+                reason = f"the buffers {lost!s:.300} are not persistent, and to_empty has taken their values"
+                raise UnsupportedModel(
+                    [f"{reason}: put those back, since the module's results depend on them"]
+                )
+        for name, tensor in new.items():
+            fits = not tensor.is_meta if name in self._foldable else tensor.shape == olds[name].shape
+            if fits:
                 self.weights[name] = self.weights[name]._replace(tensor=tensor)
 
-    def _tracked(self) -> list[bool]:
-        return [it.tensor.requires_grad for it in self.weights.values()]
+    def _tracked(self) -> list[tuple[bool, int | None]]:
+        """A program has its constants' values in it, so it does not fit other tensors."""
+        return [
+            (it.tensor.requires_grad, id(it.tensor) if name in self.unsaved else None)
+            for name, it in self.weights.items()
+        ]
 
     def call(
         self,
