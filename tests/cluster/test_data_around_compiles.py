@@ -1,7 +1,10 @@
 """A pass is planned alike, whatever came before or into the compile of its step."""
 
+import contextlib
+
 import numpy as np
 import pytest
+from known_issues import expect_fixed, known_issue
 from test_data_columns import write
 from waiting import eventually
 
@@ -99,3 +102,53 @@ def test_new_weights_beside_a_frozen_source_must_be_told_which_files_are_theirs(
             train(student, update, data)
         data.resume(student, already_read=already_read)
         assert train(student, update, data) == times
+
+
+def night_with_scores(session, folder, day, init, steps=None, is_apart=False):
+    """Its scores have a weight that training does not use. Another program may be the one to ask for them."""
+    update, data = model(add(folder, day), init)
+    sw.fit(session.compile(updates=update), data, steps=steps)
+    session.compile((sw.Graph(init=init) if is_apart else data._graph).variable("temperature", ()) + 0).run()
+    session.save()
+    return session.read("times").reshape(3, ROWS).mean(1).tolist()
+
+
+@pytest.mark.parametrize("then", ["the same workspace", "a fork", "a warm start", "a rerun"])
+def test_a_weight_that_only_scoring_uses_leaves_the_record_whole(tmp_path, then):
+    warm = sw.init.warm("monday")
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        night_with_scores(monday, tmp_path, 0, None)
+        if then == "a rerun":
+            assert night_with_scores(tuesday, tmp_path, 1, warm, steps=1) == [1, 0.5, 0]
+        night_with_scores(tuesday, tmp_path, 1, warm)
+        fork = ("tuesday", tuesday.save(keep="end")) if then == "a fork" else None
+        with sw.serial("wednesday", fork=fork) as wednesday:
+            session = wednesday if then in ("a fork", "a warm start") else tuesday
+            init = sw.init.warm("tuesday") if then == "a warm start" else warm
+            assert night_with_scores(session, tmp_path, 2, init) == [1, 1, 1]
+
+
+@known_issue("weight_of_a_scoring_program_spoils_the_record_of_files")
+def test_and_so_does_one_of_another_program(tmp_path):
+    warm, times = sw.init.warm("monday"), None
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        night_with_scores(monday, tmp_path, 0, None)
+        night_with_scores(tuesday, tmp_path, 1, warm, is_apart=True)
+        with contextlib.suppress(sw.InvalidRequest):
+            times = night_with_scores(tuesday, tmp_path, 2, warm, is_apart=True)
+    expect_fixed(times == [1, 1, 1], "the next night was refused")
+
+
+@pytest.mark.parametrize("is_compiled_first", [False, True])
+def test_but_a_trained_weight_that_scoring_sets_back_is_refused(tmp_path, is_compiled_first):
+    warm = sw.init.warm("monday")
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        night_with_scores(monday, tmp_path, 0, None)
+        night_with_scores(tuesday, tmp_path, 1, warm)
+        update, data = model(add(tmp_path, 2), warm)
+        if is_compiled_first:
+            tuesday.compile(updates=update)
+        tuesday.drop("times")
+        tuesday.compile(data._graph.variables["times"].sum())
+        with pytest.raises(sw.InvalidRequest, match=r"less of 1\.parquet"):
+            train(tuesday, update, data)

@@ -184,6 +184,8 @@ class _Arrival:
         tag, theirs = tag_of(Provenance(*source[:2])), datasets_in(source.contents)
         is_whole = self._is_whole(source, coming)
         for name in sorted(self._datasets | theirs):
+            if not is_whole and self._is_spare(name, tag, coming):
+                continue
             own = State.read(self._session, name, self.held)
             last = pending(self._session, name, own, self.held, f"{name}/inherited/position" in self.held)
             is_followed, last = last is None, last if last and self._stands(name, last) else None
@@ -206,6 +208,14 @@ class _Arrival:
             elif is_whole and last and (record, copy) != (last.record, last.copy):
                 self._set(name, Origin(record=Record.UNKNOWN))
         return is_whole
+
+    def _is_spare(self, name: str, tag: int, coming: list[str]) -> bool:
+        """Whether these are more of the model that is here, and known not to be trained on the dataset."""
+        trained = {it for data in self._graph._datasets if data.name == name for it in data._model.trained}
+        if not trained or trained.intersection(coming):
+            return False
+        last = _last_origin(self._session, name, self.held)
+        return bool(last.is_whole) and last.tag == tag
 
     def note_file(self, name: str) -> None:
         """Weights come from a file, which does not say what they have been trained on."""
