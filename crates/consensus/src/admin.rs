@@ -102,7 +102,11 @@ impl Admin {
     /// since one that is catching up goes through those of long ago.
     async fn check_newcomer(&self, address: &str, newcomer: &PeerStatus) -> Result<()> {
         let ours = self.discovery(Until::AllAnswer).await?.peer_statuses;
-        let is_ours = |history_id| ours.iter().any(|one| one.history_id() == Some(history_id));
+        // The addresses may lead to the newcomer's own cluster as well.
+        let is_ours = |history_id| {
+            ours.iter().any(|one| one.history_id() == Some(history_id))
+                && ours.iter().filter_map(PeerStatus::running).all(|one| one.group.history_id == history_id)
+        };
         if newcomer.running().is_some_and(|running| !is_ours(running.group.history_id)) {
             return Err(Error::refused(format!(
                 "the master at {address} belongs to another cluster. To add it to this one, start it with an empty folder \

@@ -319,6 +319,15 @@ fn a_member_of_another_cluster_is_not_added() {
 }
 
 #[test]
+fn nor_is_it_added_if_the_command_is_given_its_address_too() {
+    let (cluster, other) = (Cluster::start(1), Cluster::start(1));
+    let (mut admin, new) = (cluster.admin(), other.address(0));
+    admin.addresses.push(new.clone());
+    assert!(block_on(admin.add(&new)).unwrap_err().to_string().contains("another cluster"));
+    assert_eq!(cluster.roles(), [Role::Leader]);
+}
+
+#[test]
 fn a_member_that_has_only_just_died_is_not_counted_on() {
     let mut cluster = Cluster::start(3);
     let [dead, live] = others(cluster.leader());
