@@ -13,6 +13,7 @@ use stepwise_protocol::control::{Chore, ChoreError};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{ChoreId, ShardId, VariableId, Version};
 
+use super::rehoming::reach_holder;
 use super::states::{Holding, LOADS_A_TASK, State};
 use super::{Shards, Successors};
 use crate::TICK;
@@ -40,9 +41,9 @@ impl Shards {
     /// The absent shards of each variable that has any, by its name.
     pub fn out_of_reach<'a>(&self, cx: &'a Context) -> BTreeMap<&'a str, Vec<AbsentShard>> {
         let mut absent = BTreeMap::<_, Vec<_>>::new();
-        for entry in cx.metadata(self.id).catalog.values() {
+        for (&variable, entry) in cx.metadata(self.id).catalog.iter() {
             for (shard, home) in entry.shards() {
-                let trouble = match cx.reach(entry.name(), shard, home) {
+                let trouble = match reach_holder(cx, self.id, ShardId { variable, index: shard }, home) {
                     Err(Wait::Trouble(since, why)) => Some((since, why)),
                     _ => self.silence_at(cx, home),
                 };
@@ -239,10 +240,14 @@ impl Shards {
             return Err(Wait::Hopeless(Error::Invalid("the variable has been dropped".into())));
         };
         let home = entry.homes[shard.index as usize];
-        cx.reach(entry.name(), shard.index, home)?;
+        reach_holder(cx, self.id, shard, home)?;
         let failure = match &self.states.by_copy[&(shard, home)] {
             State::Held => return Ok(home),
             State::Unknown => None,
+            // The next review makes that copy the home.
+            State::Failed(..) if entry.holders(shard.index).any(|task| self.is_sound(cx, shard, task)) => {
+                None
+            }
             State::Missing | State::Loading(_) | State::Failed(ChoreError::Store(_), _) => {
                 self.stall_of(cx, shard).map(|(since, error)| (since, error))
             }

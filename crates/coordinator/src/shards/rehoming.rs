@@ -26,6 +26,7 @@ use crate::cluster::members::Outage;
 use crate::context::Context;
 use crate::context::absences::LEAST_GRACE;
 use crate::context::hosts::{await_parameter_tasks, is_pinned};
+use crate::wait::Wait;
 
 /// How often the leader looks for shards whose holders have been away for too long.
 const WATCH_EVERY: Duration = Duration::from_millis(250);
@@ -273,6 +274,25 @@ fn is_irreplaceable(WorkspaceState { metadata, saving, .. }: &WorkspaceState, sh
     reloads_others
         || *saving.repair() == Repair::Unassessed
         || saving.has_damaged_rows(metadata, shard.variable, entry.sharding().range(shard.index))
+}
+
+/// Checks that one of a shard's holders can be reached, and says so if the wait for it will not end by itself.
+pub fn reach_holder(cx: &Context, id: WorkspaceId, shard: ShardId, task: TaskId) -> Result<(), Wait> {
+    let entry = &cx.metadata(id).catalog[&shard.variable];
+    let is_last_hope = || {
+        cx.outage(task) != Some(Outage::Gone)
+            && entry.holders(shard.index).all(|holder| cx.outage(holder).is_some())
+            && (!entry.is_pristine() || is_in_store(cx.metadata(id), shard.variable))
+            && is_irreplaceable(cx.state(id), shard)
+    };
+    cx.reach(entry.name(), shard.index, task).map_err(|wait| match wait {
+        Wait::Trouble(since, why) if is_last_hope() => {
+            let advice = "It is not given up while the checkpoint is not whole. If its machine will never return, \
+                          start an agent under its name, or restore an older checkpoint";
+            Wait::Trouble(since, format!("{why}. {advice}"))
+        }
+        wait => wait,
+    })
 }
 
 /// The machines that are down with a shard that has not been given up, whether or not there is room for it elsewhere.

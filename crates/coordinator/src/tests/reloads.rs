@@ -1,6 +1,7 @@
 //! What the store holds is loaded again with no rollback, and with all its copies.
 
 use stepwise_program::Placer;
+use stepwise_protocol::Generation;
 use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
 use stepwise_tensor::Tensor;
 
@@ -66,4 +67,24 @@ fn shards_that_are_given_new_homes_have_both_copies_before_any_step() {
         world.pass(seconds(20));
         assert_eq!(Vec::from_iter(world.ledger.copies().map(|it| it.holders.len())), [2, 2], "{is_dropped}");
     }
+}
+
+#[test]
+fn a_home_that_cannot_be_loaded_again_fails_no_step_beside_a_sound_standby() {
+    let (mut world, mut client) = three_holders();
+    train(&mut world, &mut client, "v", 2);
+    let Ok(Reply::Saved(checkpoint)) = world.call(&mut client, Request::Save) else { panic!() };
+    world.run(&mut client, "undone").unwrap();
+    world.call(&mut client, Request::Restore(checkpoint.id)).unwrap();
+    world.acknowledge(&mut client, Generation(1));
+    world.pass(seconds(5));
+    world.store.retain(|path, _| !path.contains("/parts/"));
+    world.loads = Some(Vec::new());
+    let home = world.ledger.copies().next().unwrap().holders[0].0["machine-".len()..].parse().unwrap();
+    world.restart_task(home);
+    let call = world.submit(&mut client, "next");
+    world.pass(seconds(1));
+    assert!(!world.loads.as_ref().unwrap().is_empty());
+    world.release_loads();
+    world.wait(&client, call).unwrap();
 }
