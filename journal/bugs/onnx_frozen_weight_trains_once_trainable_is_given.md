@@ -7,4 +7,7 @@ The default already refuses to differentiate. To refuse `trainable=` too would e
 
 **Why no fix is possible.** Two modules give one file, and the right gradient differs between them. So any rule that reads the file is wrong for one, or refuses both. A refusal of `trainable=True` in favour of a list only moves the word: a list can name a frozen weight, and says nothing of a hook. The refusal by default says that `True` means "every weight, even a frozen one", so what is left is a user who says so and does not mean it.
 
+**Asking for the frozen weights.** We also considered a required `frozen=[...]`, which states a fact about the source where `True` states a wish. It would refuse the guide's own program and `examples/dlrm`,
+whose files cannot be told from one with a frozen weight. Each would then be mended by `frozen=[]`, which nothing could check either. So every rule either keeps this bug or stops every ordinary training of an ONNX file.
+
 **Test.** `test_a_frozen_weight_of_an_onnx_file_is_not_trained` in `tests/with_torch/test_open_bugs.py`.

@@ -8,4 +8,16 @@
 
 **A third look.** `load` could search more code for such a write: every function in the process, or a notebook's history. That cannot tell which module a line wrote to. One `p.data.normal_()` for any other model would then refuse every meta table.
 
+**A fourth attempt, which was built.** A watch need not slow every operation. We replaced the descriptor `torch.Tensor.data` by one that gives `detach()` for a meta tensor, so that PyTorch counts the write.
+
+| The write | With the watch |
+|---|---|
+| Anywhere, after the watch began | Refused |
+| Before Stepwise was imported | Lost |
+| Before the module was copied, as `nn.TransformerEncoder` copies its layer | Lost: the count starts again |
+| Before it was pickled | Lost: the bytes are those of a module with no write |
+
+The first two losses could be refused with more patches. The last cannot, short of refusing every meta module that has been pickled. And the watch would change PyTorch in every process that imports Stepwise,
+through an import hook. `.data` took 2.0 µs for 0.6, and a backward pass on the meta device after `weight.data.clamp_()` raised. It would break other code and leave the bug open, so it was left out.
+
 **Test.** `test_a_write_to_a_meta_weight_is_kept_or_refused` in `tests/with_torch/test_open_bugs.py`.

@@ -24,3 +24,13 @@ def test_its_padding_row_stays_zero(shape, padding):
     before[0] = own[padding] = 0
     after = appended(before, own)
     assert not after[padding].any() and np.delete(after, [0, padding], axis=0).all()
+
+
+def test_so_does_that_of_its_state():
+    def declare(length, init=0):
+        (g := sw.Graph()).variable("w", length, init=init)
+        return g.variable("w/ema", length, init=np.full(length, float(length)), trainable=False)
+
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        monday.read(declare(2)), monday.save()
+        assert tuesday.read(declare(3, sw.init.from_checkpoint("monday", rest=0))).tolist() == [2, 2, 3]

@@ -65,3 +65,15 @@ def test_a_module_does_not_take_another_variable_for_its_weight():
     (g := sw.Graph()).variable("w", ())
     with pytest.raises(sw.GraphError, match="would take the place"):
         load(g, SimpleNamespace(requires_grad=True))
+
+
+def test_a_tied_weight_is_not_started_afresh_under_another_name():
+    def read(name, other, init=0):
+        (g := sw.Graph())._other_names[name] = [other]
+        return session.read(g.variable(name, (), init=init))
+
+    with sw.serial() as session:
+        read("a", "b", 7), session.save()
+        with pytest.raises(sw.GraphError, match="it is tied to 'a'"):
+            read("b", "a")
+        assert read("b", "a", sw.init.from_checkpoint(session.workspace, "a")) == read("b", "a") == 7

@@ -189,6 +189,19 @@ def test_a_module_from_the_meta_device_can_be_called_once_it_has_its_weights(ass
     np.testing.assert_allclose(found, module(IDS).detach(), atol=1e-5)
 
 
+def test_a_tied_weight_is_not_started_afresh_under_another_name():
+    def call(names):
+        shared, module = nn.Linear(2, 2), nn.Sequential()
+        for name in names:
+            module.add_module(name, shared)
+        session.compile(sw.torch.load(module, x := torch.ones(3, 2), sw.Graph())(x))
+
+    with sw.serial() as session:
+        call("ab"), call("ac")
+        with pytest.raises(sw.GraphError, match=r"it is tied to 'a\."):
+            call("ba")
+
+
 class Masked(nn.Linear):
     def __init__(self, device="cpu"):
         super().__init__(4, 1, device=device)

@@ -102,6 +102,8 @@ class Graph:
         """Numbers the calls of ONNX models that may drop elements."""
         self._torch_claims: list[Mapping[Variable, Any]] = []
         """For each PyTorch module that has been loaded, the tensor of each of its variables."""
+        self._other_names: dict[str, list[str]] = {}
+        """What each tied weight would be called if its module had made its layers in another order."""
         self._onnx_claims: dict[str, int] = {}
         """A checksum of the first value of each variable that an ONNX model has declared."""
         self._trainings: list[Training] = []

@@ -16,7 +16,7 @@ from stepwise._graph import delays, dtypes
 from stepwise._graph.hashed_tables import RECORD, hashes_of
 from stepwise._graph.nodes import encode
 from stepwise._graph.origin import graph_error, user_line
-from stepwise.init import REPEAT, Columns, Import, Initializer, Warm
+from stepwise.init import REPEAT, Columns, Import, Initializer, Warm, distribution_of
 
 if TYPE_CHECKING:
     from stepwise._graph.graph import Graph
@@ -42,7 +42,7 @@ class WarmStarts:
         self.own: dict[str, Any] = {}
         """The number or the random initializer that each variable has apart from a source, if it has one."""
         self._arrays: dict[str, Any] = {}
-        """The initial arrays of those that are not trainable, if "append" may need them."""
+        """The initial arrays of those that are not trainable, if a change of shape may need them."""
         self.attached: dict[str, bool] = {}
         """The variables that follow another even if state does not, and whether its source must have them."""
         self.counts_for: dict[str, str] = {}
@@ -122,7 +122,7 @@ class WarmStarts:
                 self._bookkeeping.add(name)
         if isinstance(init, Initializer) or (not isinstance(init, Import) and not np.ndim(init)):
             self.own.setdefault(name, init)
-        elif not trainable and not isinstance(init, Import) and self._default and self._default.moved:
+        elif not (trainable or isinstance(init, Import)) and (self._default or "/" in name):
             self._arrays.setdefault(name, init)
 
     def apply(self, step: _core.Step, trains: bool) -> _core.Step:
@@ -216,7 +216,14 @@ class WarmStarts:
             axes = fit["Moved"]["axis"] + 1
             fit = fit if state.shape[:axes] == leader.shape[:axes] else "Exact"
         start = dataclasses.replace(plan.start, is_optional=not is_needed and state.name in self.own)
-        return _Plan(start, source, fit, self.own.get(state.name, 0))
+        own = self.own.get(state.name, 0)
+        if (
+            fit != "Exact"
+            and "Repeat" not in fit
+            and state.name in self._arrays.keys() - self.attached.keys()
+        ):
+            own = distribution_of(state.name, self._arrays[state.name])
+        return _Plan(start, source, fit, own)
 
     def _fit(self, variable: Variable, start: Import) -> Any:
         rest = start.rest

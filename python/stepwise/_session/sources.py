@@ -119,6 +119,21 @@ def _refuse_successor(session: Session, graph: Graph, info: VariableInfo) -> Non
         )
 
 
+def refuse_renamed(session: Session, built: BuiltStep) -> None:
+    """Refuses to start a tied weight afresh, if the workspace has it under another of its names."""
+    if (graph := built.graph) is None or not (tied := graph._other_names.keys() & built.declared):
+        return
+    held = {info.name for info in session._catalog()}
+    for name in sorted(it for it in tied - held if it not in graph._warm_starts):
+        if old := next((it for it in graph._other_names[name] if it in held), None):
+            raise graph_error(
+                f"variable {name!r}",
+                f"it is tied to {old!r}, under which the workspace has it, and would start afresh. Have the "
+                f"module make that layer first, or start this weight from sw.init.from_checkpoint("
+                f"{session.workspace!r}, {old!r}). To start afresh, call session.drop({old!r})",
+            )
+
+
 def refuse_mixed(session: Session, built: BuiltStep) -> None:
     """Refuses state that is of another checkpoint than its variable, or of a file that has been replaced."""
     if built.graph is None:

@@ -86,6 +86,7 @@ class Variant:
         for data in datasets:
             data._note_step(built)
         pinned = sources.pinned(session, built)
+        sources.refuse_renamed(session, pinned)
         kinds.refuse_other_kinds(session, pinned)
         self._from_files = sources.FromFiles(session, pinned)
         self.handle, self.explanation = session._compile(origins.carry(session, pinned), placer)

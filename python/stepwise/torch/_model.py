@@ -307,6 +307,8 @@ class Model:
                 variable = self.graph.variable(prefix + names[0], shape, dtype, first, count)
             variable.trainable = tensor.requires_grad
             variable._original = tensor
+            if names[1:]:
+                self.graph._other_names[variable.name] = [prefix + it for it in names[1:]]
             self.variables |= dict.fromkeys(names, variable)
             if not key:
                 self._watch_padding(names[0], default, first)
