@@ -88,3 +88,31 @@ def test_decays_that_each_fit_can_be_submitted_together():
         slow = session.compile(updates=least.add(sw.sort(noise)[0]))
         futures = [step.submit({"x": 1}) for step in [slow, *decays] * 3]
         assert [future.exception() for future in futures] == [None] * 27
+
+
+def test_a_neighbours_step_leaves_a_user_the_disk_for_a_large_write():
+    """Bob's twelve reads keep 20 MB of old rows. For Ada's step, each is written to disk as a whole table."""
+    rows = 72 * 4096
+
+    def hold(count):
+        if not count:
+            lookup.run({"count": 52 * 4096})
+            return bob.write(table, np.ones((rows, 64), "float32"))
+
+        def write_more(_):
+            scatter.run({"ids": np.arange(1000) + 1000 * count})
+            scatter.run({"ids": [0]})
+            return hold(count - 1)
+
+        return bob._with_snapshot(write_more)
+
+    with sw.local(1, 1, 2, tls=True, parameter_memory="128MiB", compute_memory="16MiB") as cluster:
+        bob, g = cluster.session("bob", user="bob"), sw.Graph()
+        table = g.variable("table", (rows, 64))
+        scatter, g = bob.compile(updates=table.scatter_add(g.input("ids", (None,), "int64"), 1.0)), sw.Graph()
+        ids = sw.broadcast_to(g.constant(np.int64(0)), (g.input("count", (), "int64"),))
+        small = g.variable("small", (64, 64))
+        with g.place(task="parameter-0"):
+            lookup = cluster.session("ada", user="ada").compile(small[ids].sum())
+        hold(12)
+        assert (bob.read(table, [0, rows - 1]) == 1).all()

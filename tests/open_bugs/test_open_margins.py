@@ -1,4 +1,4 @@
-"""What a user can hold beyond a quota or a task's memory, or take of a neighbour's disk."""
+"""What a user can hold beyond a quota or a task's memory."""
 
 import re
 from pathlib import Path
@@ -43,33 +43,3 @@ def test_a_full_task_stays_within_its_memory_while_it_is_saved_and_read():
         # The program's own pages are no user's doing.
         growth = mib("VmHWM") - mib("RssFile") - before
         expect_fixed(growth <= 32 + 4, f"{growth} MiB on a task of 32")
-
-
-@known_issue("one_users_step_fills_anothers_share_of_the_disk")
-def test_a_neighbours_step_leaves_a_user_the_disk_for_a_large_write():
-    """Bob's twelve reads keep 20 MB of old rows. For Ada's step, each is written to disk as a whole table."""
-    rows = 72 * 4096
-
-    def hold(count):
-        if not count:
-            lookup.run({"count": 52 * 4096})
-            return error_of(bob.write, table, np.ones((rows, 64), "float32"))
-
-        def write_more(_):
-            scatter.run({"ids": np.arange(1000) + 1000 * count})
-            scatter.run({"ids": [0]})
-            return hold(count - 1)
-
-        return bob._with_snapshot(write_more)
-
-    with sw.local(1, 1, 2, tls=True, parameter_memory="128MiB", compute_memory="16MiB") as cluster:
-        bob, g = cluster.session("bob", user="bob"), sw.Graph()
-        table = g.variable("table", (rows, 64))
-        scatter, g = bob.compile(updates=table.scatter_add(g.input("ids", (None,), "int64"), 1.0)), sw.Graph()
-        ids = sw.broadcast_to(g.constant(np.int64(0)), (g.input("count", (), "int64"),))
-        small = g.variable("small", (64, 64))
-        with g.place(task="parameter-0"):
-            lookup = cluster.session("ada", user="ada").compile(small[ids].sum())
-        error = hold(12)
-        assert error is None or isinstance(error, sw.Unavailable)
-        expect_fixed(error is None, repr(error))

@@ -6,11 +6,14 @@
 //!
 //! The values that a step's own writes replace follow the same rule, once the leader has found no other way to make it fit.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stepwise_protocol::WorkspaceId;
 use stepwise_shard::Shard;
+use stepwise_tensor::account::charging;
 
+use super::disk::Displaced;
 use super::{Holder, Memory, SLACK, Shards};
 
 /// The nanoseconds for which a task keeps the room that a user's step has lacked.
@@ -55,7 +58,7 @@ impl Memory {
         let is_wanted = self.pins_hinder_writes || lacks_room && self.budget.pinned.load(Relaxed) > 0;
         let has_moved = is_wanted
             && (lacks_room && self.spill_some(shards)
-                || self.evict_some(shards)
+                || self.evict_some(holder, shards)
                 || lacks_room && self.spill_replaced(shards));
         if has_moved {
             self.count(shards);
@@ -89,12 +92,18 @@ impl Memory {
     }
 
     /// One user's disk may be full while another's has room.
-    fn evict_some(&self, shards: &mut Shards) -> bool {
+    fn evict_some(&self, wanter: &Holder, shards: &mut Shards) -> bool {
         let ranked = shards.iter_mut().filter_map(|(key, it)| Some((it.eviction_rank()?, key.0, it)));
         let mut ranked: Vec<_> = ranked.collect();
         ranked.sort_by_key(|&(rank, ..)| rank);
         ranked.into_iter().rev().any(|(_, workspace, shard)| {
-            let _charging = self.owners.get(&workspace).map(|holder| holder.charging_writes(&[]));
+            // Whoever holds the most must give way, so its owner may want the room only because others have taken it.
+            let _charging = self.owners.get(&workspace).map(|owner| {
+                match owner.id != wanter.id || owner.is_beside_others() {
+                    true => charging(Arc::new(Displaced(owner.writes.disk.clone()))),
+                    false => owner.charging_writes(&[]),
+                }
+            });
             shard.evict_slice(SLICE_BYTES).is_ok()
         })
     }
