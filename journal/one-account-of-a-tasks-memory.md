@@ -73,7 +73,7 @@ A workspace's largest former step is kept as a preference, or its copies would t
 ## What the generated test showed
 
 `tests/cluster/test_generated_tight_tasks.py` makes a table as large as will run, and trains through saves, reads, a drain and a repair. `dd8ab6c7` fails 5 of its first 6 seeds, and the first 21 pass now.
-Seeds 30 to 139 showed three more: [resumed copies](bugs/resumed_copies_and_repairs_together_take_a_steps_room.md), [standbys that become homes](bugs/step_that_has_run_is_refused_once_standbys_are_homes.md), and [one that is open](bugs/delayed_dense_step_that_only_just_fits_is_refused_when_planned_again.md).
+Seeds 30 to 139 showed three more: [resumed copies](bugs/resumed_copies_and_repairs_together_take_a_steps_room.md), [standbys that become homes](bugs/step_that_has_run_is_refused_once_standbys_are_homes.md), and [a refusal that stood too long](bugs/delayed_dense_step_that_only_just_fits_is_refused_when_planned_again.md).
 
 ## What stays outside the account
 

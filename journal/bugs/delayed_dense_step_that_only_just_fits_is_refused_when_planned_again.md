@@ -1,13 +1,15 @@
 # A delayed dense step that only just fits is refused when it is planned again
 
-**Still open.** (other) With a delay and `copies=2`, if dense weights and their pending gradients take over half of a parameter task's memory, a step that has run can raise `PlacementError` after a drain or a lost machine. Keep them under half of it.
-
 **Found by** seed 92 of the generated test on tight tasks. On `dd8ab6c7` that model is refused at its second step.
 
-**How it showed.** Four layers of 2.4 MB had a delay of 2, on tasks of 48 MiB. After a drain or a kill the step needed 18.9 MB on a task that had about 15 free, in 4 runs of 8. That task had been given no new copy.
+**How it showed.** Four layers of 2.4 MB had a delay of 2, on tasks of 48 MiB. After a drain or a kill the step raised `PlacementError`, in 4 runs of 6. It needed 18.9 MB on a task that had 18.7 free.
 
-**Likely cause.** The new plan has another order of work, and the planner holds a step to its most urgent order (`order_that_fits`), even if one that frees memory first would fit.
+**Cause.** While the step still had a plan, a search for a better one failed for that memory. A refusal stands for a second. If the step lost its plan within that second it was given that refusal, and never got [the search with its tasks' slack](step_that_has_run_is_refused_once_standbys_are_homes.md).
 
-**What was tried.** [A sixteenth more room](step_that_has_run_is_refused_once_standbys_are_homes.md) is too little. To accept the freeing order for a step that has run was not built.
+**Wrong guesses.** We took the 18.7 MB to include the slack, and blamed the planner's order of work. To accept the order that frees memory first changed nothing (3 failures in 5), and nor did accepting any order (6 in 8). A log of each search then showed that none had been given the slack.
 
-**Test.** `test_a_delayed_dense_step_that_has_run_is_planned_again` in `tests/cluster/test_generated_tight_tasks.py`. It tries up to six times.
+**Fix.** The failure of a search for a better plan refuses no step.
+
+**Test.** `a_step_that_loses_its_plan_is_not_refused_because_no_better_one_was_found` in the coordinator's `tests/shortages.rs`, and seed 92 of `tests/cluster/test_generated_tight_tasks.py`.
+
+**Cost.** One more search before such a step is refused.

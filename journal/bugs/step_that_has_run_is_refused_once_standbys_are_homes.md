@@ -6,7 +6,7 @@
 
 **Cause.** Copies leave a step the room of its present plan. A standby that becomes a home also answers reads, so the next plan needs a little more. The planner refused that, though a task lets steps pass its limit by a sixteenth.
 
-**Fix.** Before a step that has run is refused, it is planned once more with that sixteenth. A new leader does not know that a step has run, and [a step that grows by more](delayed_dense_step_that_only_just_fits_is_refused_when_planned_again.md) is still refused.
+**Fix.** Before a step that has run is refused, it is planned once more with that sixteenth. A new leader does not know that a step has run, and a step that grows by more is still refused.
 
 **Test.** Seed 126 of `tests/cluster/test_generated_tight_tasks.py`, which failed 6 runs in 6.
 

@@ -14,13 +14,12 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import signals
-from known_issues import expect_fixed, known_issue
-from troubles import error_of
+from waiting import eventually
 
 import stepwise as sw
 
 TASK_MIB, MACHINES, WIDTH = 48, 3, 64
-ONCE_FAILED = [33, 126]
+ONCE_FAILED = [33, 92, 126]
 
 
 class Model:
@@ -72,9 +71,11 @@ def disturb(cluster, workspace, draw):
         def is_whole():
             return all(it for variable in session.variables() for it in variable.standbys)
 
+        pid = next(it.pid for it in cluster.nodes("agent") if it.name == first)
         # Had it the only copy of a shard, the workspace would go back to a checkpoint.
-        assert is_whole()
-        signals.send(next(it.pid for it in cluster.nodes("agent") if it.name == first), signal.SIGKILL)
+        # A machine that stalls for half a second is no standby until it has caught up.
+        eventually(is_whole)
+        signals.send(pid, signal.SIGKILL)
         time.sleep(4)
 
     with cluster.session(workspace) as session:
@@ -100,12 +101,3 @@ def test_a_step_that_has_run_goes_on_running(seed):
     with sw.serial() as serial:
         oracle = model.compile(serial, share)
         assert losses == [oracle.run(model.feeds(index)).value for index in range(len(losses))]
-
-
-@known_issue("delayed_dense_step_that_only_just_fits_is_refused_when_planned_again")
-def test_a_delayed_dense_step_that_has_run_is_planned_again():
-    """It depends on where the layers are, so it tries up to six times."""
-    for _ in range(6):
-        error = error_of(test_a_step_that_has_run_goes_on_running, 92)
-        assert error is None or isinstance(error, sw.PlacementError)
-        expect_fixed(error is None, repr(error))

@@ -221,7 +221,12 @@ impl Plans {
                 return None;
             }
             Err(why) => {
-                entry.refuse(Refusal { why, at: cx.now, growth: planning.growth });
+                entry.refuse(Refusal {
+                    why,
+                    at: cx.now,
+                    growth: planning.growth,
+                    was_needed: planning.is_needed,
+                });
                 return None;
             }
         };
@@ -304,6 +309,8 @@ impl Plans {
     ) -> Result<(), Wait> {
         let compiled = self.entry(fingerprint).compiled.clone();
         let bindings = self.bind(cx, &compiled)?;
+        // Rule: a search for a better plan gives up sooner than one for a step that has none, so its failure refuses no step.
+        self.entry(fingerprint).refusal.take_if(|it| purpose == Purpose::Needed && !it.was_needed);
         if let Some(refusal) = &self.entry(fingerprint).refusal {
             refusal.check(cx)?;
         }

@@ -17,6 +17,8 @@ pub(super) struct Refusal {
     pub(super) why: Unplanned,
     pub(super) at: Duration,
     pub(super) growth: u64,
+    /// False if the step had a plan that worked.
+    pub(super) was_needed: bool,
 }
 
 impl Refusal {

@@ -7,7 +7,9 @@ use stepwise_protocol::control::Report;
 use stepwise_protocol::step::{Failure, Launch, Shortage};
 use stepwise_tensor::Tensor;
 
-use super::world::{Client, PARAMETER, World, adding, number, seconds};
+use super::world::{COMPUTE, Client, PARAMETER, World, adding, number, seconds};
+use crate::Input;
+use crate::planner::job::{Outcome, Unplanned};
 
 pub fn refuse(world: &mut World, launch: &Launch, is_crowded: bool) {
     report_shortage(world, launch, Shortage { is_crowded, ..Shortage::default() });
@@ -259,4 +261,30 @@ fn a_step_is_not_called_unplaceable_while_another_workspace_keeps_old_versions_o
     world.call(&mut neighbour, Request::Unpin(snapshot)).unwrap();
     let outcome = refuse_all(&mut world, "alone");
     assert!(matches!(outcome, Err(Error::Placement(_))), "{outcome:?}");
+}
+
+#[test]
+fn a_step_that_loses_its_plan_is_not_refused_because_no_better_one_was_found() {
+    let (mut world, mut client) = started();
+    world.disconnect(COMPUTE);
+    world.join(COMPUTE);
+    world.pass(seconds(10));
+    world.plans = Some(Vec::new());
+    world.run(&mut client, "beside the search").unwrap();
+    let Some([Input::Planned(search)]) = world.plans.as_deref_mut() else { panic!("no search has begun") };
+    let Outcome::Plan(_, found, _) = &mut *search.outcome else { panic!("it is only a review") };
+    let error = adding("v", Tensor::scalar(0i64), 4).graph.blame(NodeId(0), "it does not fit");
+    *found = Err(Unplanned { error, for_now: false });
+    world.release_plans();
+
+    world.take_launches();
+    let call = world.submit(&mut client, "short of memory");
+    world.plans = Some(Vec::new());
+    while let Some(launch) = world.take_launches().pop() {
+        refuse(&mut world, &launch, false);
+    }
+    assert_eq!(world.plans.as_ref().map(Vec::len), Some(1), "{:?}", world.reply(&client, call));
+    world.launches = None;
+    world.release_plans();
+    number(world.wait(&client, call)).unwrap();
 }
