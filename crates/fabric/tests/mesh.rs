@@ -106,6 +106,18 @@ fn a_frozen_peer_is_unreachable() {
 }
 
 #[test]
+fn an_old_silence_counts_only_once_a_fresh_dial_has_had_a_moment() {
+    let [mut a, _frozen] = exchange(Security::from_folder(None).unwrap());
+    a.mesh.want(&[].into());
+    (0..40).for_each(|_| a.mesh.tick());
+    a.mesh.want(&[2].into());
+    a.mesh.tick();
+    assert_eq!(a.mesh.unreachable().count(), 0);
+    (0..4).for_each(|_| a.mesh.tick());
+    assert!(a.mesh.unreachable().eq([2]));
+}
+
+#[test]
 fn a_peer_that_sends_nothing_is_kept_for_as_long_as_it_takes_a_backlog() {
     let [mut a, mut b] = exchange(Security::from_folder(None).unwrap());
     // The second never ticks, and so sends no ping.

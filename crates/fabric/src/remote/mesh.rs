@@ -172,9 +172,17 @@ impl<M: Payload> Mesh<M> {
         for &id in wanted {
             let (dials, peer) =
                 (self.identity.is_some_and(|(_, own)| own < id), self.peers.entry(id).or_default());
-            if !std::mem::replace(&mut peer.wanted, true) && !dials {
+            let is_new = !std::mem::replace(&mut peer.wanted, true);
+            let patience = (SILENCE_TICKS - PING_TICKS) * self.slack;
+            if is_new && !dials {
                 // It had no reason to call until now.
                 peer.silent_ticks = 0;
+            } else if is_new && peer.silent_ticks > patience {
+                // A cut may have healed since the last dial, so a fresh one has a moment to show that.
+                if let Some(dial) = peer.link.take_if(|token| !self.links[token].greeted) {
+                    self.links.remove(&dial);
+                }
+                peer.silent_ticks = patience;
             }
             peer.idle_ticks = 0;
             self.dial(id);
