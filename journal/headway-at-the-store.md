@@ -28,6 +28,20 @@ The simulator's judge of time allows a fresh start only as in the table. The rul
 
 A confirmation shows that the store was there, so a save still ends within 30 s of the store's falling silent.
 
+## The judge's `slow_saves`
+
+It gave every save a flat 30 s, and so failed with seeds 9101 and 9102 once this rule was in. Promise 5 lets a save wait behind others, and a store that has just confirmed one is not silent.
+The simulator's judge has always allowed 25 s from such a confirmation. The scenario now has that rule, for saves only, and takes no confirmation from a time when a node was dead or frozen.
+
+| Seed | Build | Saves | `OutcomeUnknown` | Longest |
+|---|---|---|---|---|
+| 9101 | `dd8ab6c7` | 364 | 33 | 25 s |
+| 9102 | `dd8ab6c7` | 330 | 24 | 25 s |
+| 9101 | With this rule | 340 | 15 | 32 s, which was 14 s after its own session's last confirmation |
+| 9102 | With this rule | 304 | 21 | 32 s |
+
+So `dd8ab6c7` met the flat bound by giving saves up. Both seeds pass the new check, in one run each, whose longest saves took 29 and 34 s.
+
 ## A warm start that ended after 33.8 s
 
 [The seventh check](promise-check-7.md) saw one, on a store that was flaky for 6.8 s and then away. It had moved rows in that time, and its error came 27.0 s after the store went. That is this rule, and within the bound. Nothing was changed.

@@ -17,12 +17,13 @@ from harness import inject
 from harness.cluster import Node
 from harness.slow_relay import SlowRelay
 from harness.threads import at_work
+from judge.checks.queues import TimedCall, is_in_time
 from judge.waiting import PATIENCE, hold, in_background, wait_until
 from judge.workloads.job import digest
 
 from .stage import BOTH, Stage, acknowledging, outcome, succeeded
 
-USER, ROWS, BOUND_SECONDS = "grace", 600, 30
+USER, ROWS = "grace", 600
 MACHINES = [(1, 0), (1, 0), (1, 0), (0, 1)]
 PASSING = (sw.Unavailable, sw.OutcomeUnknown)
 
@@ -62,6 +63,7 @@ class Saver:
         self.covered: set[int] = set()
         """Its steps that such a checkpoint has."""
         self.errors: list[BaseException] = []
+        self.ended: list[TimedCall] = []
         self.saved_since = self.stepped_at = 0.0
 
     def work(self, stop: threading.Event) -> None:
@@ -90,8 +92,8 @@ class Saver:
             record.finish(call, future.result, lambda it: {"step": it.step})
             if op == "step" and succeeded(future):
                 self.stepped_at = time.monotonic()
-            is_prompt = time.monotonic() - start <= BOUND_SECONDS
-            self.site.expect("bounded", is_prompt, f"{self.name}'s {op}: {outcome(future)}", start=start)
+            what = f"{self.name}'s {op}: {outcome(future)}"
+            self.ended.append(TimedCall(op == "save", start, time.monotonic(), succeeded(future), what))
 
         future = begin()
         in_background(lambda: end(future))
@@ -156,6 +158,7 @@ def slow_saves(site: Stage) -> None:
         "the leader is frozen": lambda: hold(inject.freeze([site.leader()]), 4),
     }
     relay.mean_seconds, relay.straggling = 0.4, 0.06
+    struck: list[tuple[float, float]] = []
     with at_work(savers, Saver.work, PATIENCE):
         with site.phase("the store is only slow", errors=()):
             time.sleep(60)
@@ -164,7 +167,9 @@ def slow_saves(site: Stage) -> None:
         for relay.unanswered in (0, 0.03):
             for name in rng.sample(list(faults), len(faults)):
                 with site.phase(name, may_lose=[1]):
+                    start = time.monotonic()
                     faults[name]()
+                    struck.append((start, time.monotonic()))
                     all_save()
     for saver in savers:
         allowed = (*PASSING, sw.StepsLost) if saver.workspace == "saves-1" else PASSING
@@ -177,6 +182,9 @@ def slow_saves(site: Stage) -> None:
         insisting(saver.session, partial(saver.session.save, progress=False))
     site.start_from_store()
     for saver in savers:
+        queue = [call for it in savers if it.workspace == saver.workspace for call in it.ended]
+        for call in saver.ended:
+            site.expect("bounded", is_in_time(call, queue, struck), call.what, start=call.start, end=call.end)
         saver.survey()
     for probe in ("PartWrittenAgain", "SaveSharedCheck", "SavesCaughtUp"):
         site.expect("case_was_met", cluster.probes()[probe], probe)
