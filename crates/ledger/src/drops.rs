@@ -11,7 +11,7 @@ const PAST_DROPS: usize = 512;
 
 /// The folder of each dropped workspace and the serial number of its tombstone, oldest first.
 ///
-/// Rule: a drop covers only the manifests of its own folder that are older than its tombstone. Anything else under that name
+/// Rule: a drop covers only the manifests of its name that are older than its tombstone. Anything else under that name
 /// was written by someone who came later.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PastDrops(VecDeque<(String, Serial)>);

@@ -137,6 +137,16 @@ pub struct Fallback {
     pub stranded: BTreeSet<VariableId>,
 }
 
+impl Fallback {
+    /// Whether the workspace goes back to it if this variable cannot be loaded.
+    ///
+    /// Rule: it does so for a stranded variable too, if rows of that have been saved. Only the rollback tells that their steps are lost.
+    pub fn is_called_for_by(&self, metadata: &Metadata, variable: VariableId) -> bool {
+        let saved = metadata.base().and_then(|base| base.variables.get(&variable));
+        !self.stranded.contains(&variable) || saved.is_some_and(|saved| !saved.layers.is_empty())
+    }
+}
+
 /// One change to a workspace's [`Saving`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SavingEdit {

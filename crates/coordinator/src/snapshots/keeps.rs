@@ -7,6 +7,7 @@ use stepwise_ledger::catalog::SavedState;
 use stepwise_ledger::change::Edit;
 use stepwise_ledger::keeps::{KeepEdit, Named};
 use stepwise_ledger::manifest::Serial;
+use stepwise_ledger::saving::Repair;
 use stepwise_ledger::workspace::{Metadata, WorkspaceState};
 use stepwise_protocol::WorkspaceId;
 use stepwise_protocol::client::Error;
@@ -138,17 +139,23 @@ pub(super) fn edit_keeps(
 
 /// How many of the newest checkpoints stay, once so many have been `added`.
 ///
-/// Rule: no checkpoint is retired before its save has been answered.
+/// Rule: no checkpoint is retired before its save has been answered, nor while the workspace may fall back on it.
 pub(super) fn newest_kept(cx: &Context, id: WorkspaceId, added: usize) -> usize {
-    cx.settings.checkpoints_kept.max(unanswered_checkpoints(cx, id) + added)
+    let WorkspaceState { metadata, saving, .. } = cx.state(id);
+    let fallback = if let Repair::Owed(Some(it)) = saving.repair() { it.checkpoint } else { None };
+    let since_fallback = counted(metadata).skip_while(|it| Some(it.serial) != fallback).count();
+    cx.settings.checkpoints_kept.max(unanswered_checkpoints(cx, id).max(since_fallback) + added)
 }
 
 /// How many checkpoints count as the newest, from the oldest whose save still waits for a manifest.
 pub(super) fn unanswered_checkpoints(cx: &Context, id: WorkspaceId) -> usize {
     let (metadata, unanswered) = (cx.metadata(id), BTreeSet::from_iter(cx.gate.unanswered_checkpoints(id)));
-    let counted =
-        metadata.checkpoints.iter().filter(|it| !it.is_interim && !metadata.keeps.is_named(it.serial));
-    counted.skip_while(|it| !unanswered.contains(it.id().as_str())).count()
+    counted(metadata).skip_while(|it| !unanswered.contains(it.id().as_str())).count()
+}
+
+/// Those of which the newest stay, oldest first.
+fn counted(metadata: &Metadata) -> impl Iterator<Item = &Arc<SavedState>> {
+    metadata.checkpoints.iter().filter(|it| !it.is_interim && !metadata.keeps.is_named(it.serial))
 }
 
 /// The checkpoint with this id or name.

@@ -171,12 +171,13 @@ impl Scrubber {
     pub fn chore_ended(&mut self, cx: &Context, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>) {
         let Some(pass) = &mut self.pass else { return };
         let Some((_, variable, part)) = pass.reading_parts.remove(&chore) else { return };
-        let (was_damaged, bytes) =
-            (cx.state(self.workspace).saving.damaged().contains_key(&part.path), part.bytes);
+        let (known, bytes) = (cx.state(self.workspace).saving.damaged().get(&part.path), part.bytes);
         match outcome {
-            Ok(_) => self.intact.extend(was_damaged.then_some(part.path)),
+            Ok(_) => self.intact.extend(known.map(|_| part.path)),
             Err(error @ (ChoreError::Damaged(_) | ChoreError::Missing(_))) => {
-                self.damaged.extend((!was_damaged).then_some((variable, part, error)))
+                // Rule: damage outranks absence, since a listing is enough to clear that.
+                let is_news = known.is_none_or(|it| it.is_missing && matches!(error, ChoreError::Damaged(_)));
+                self.damaged.extend(is_news.then_some((variable, part, error)))
             }
             Err(error) => {
                 pass.store.note_failure(error.to_string(), cx.now);

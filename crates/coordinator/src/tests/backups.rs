@@ -53,6 +53,46 @@ fn a_dropped_workspace_stays_dropped_and_its_files_go_again() {
 }
 
 #[test]
+fn agents_remember_a_drop_though_masters_with_no_log_have_left_their_fences_and_died() {
+    let (mut world, mut client) = resting();
+    let backup = world.store.clone();
+    world.elect();
+    world.reconnect(&mut client);
+    world.call(&mut client, Request::DropWorkspace).unwrap();
+    world.pass(seconds(1));
+    world.put_back(backup);
+    let (before, memo) = (world.store.clone(), world.agents[0].memo.clone());
+    lose_log(&mut world);
+    world.store.retain(|path, _| path.starts_with("fences/"));
+    world.store.extend(before);
+    world.agents.iter_mut().for_each(|agent| agent.memo.clone_from(&memo));
+    lose_log(&mut world);
+    assert!(world.ledger.recovered && world.ledger.workspaces.is_empty());
+}
+
+#[test]
+fn a_drop_from_before_the_log_holds_though_its_tombstone_is_damaged_or_a_namesakes() {
+    for is_damaged in [true, false] {
+        let (mut world, mut client) = resting();
+        let backup = world.store.clone();
+        world.call(&mut client, Request::DropWorkspace).unwrap();
+        if !is_damaged {
+            let mut namesake = save_step(&mut world, "new");
+            world.call(&mut namesake, Request::DropWorkspace).unwrap();
+        }
+        world.pass(seconds(1));
+        let tombstone = world.store.keys().find(|path| path.ends_with(".dropped")).unwrap().clone();
+        world.store.extend(is_damaged.then(|| (tombstone, b"decayed".to_vec())));
+        lose_log_and_agents(&mut world);
+        world.pass(seconds(1));
+        world.put_back(backup);
+        world.pass(seconds(6));
+        assert!(world.ledger.workspaces.is_empty(), "damaged: {is_damaged}");
+        assert!(!world.store.keys().any(|path| path.starts_with("workspaces/")));
+    }
+}
+
+#[test]
 fn a_new_workspace_with_a_dropped_ones_name_is_not_dropped_again() {
     for aftermath in AFTERMATHS {
         let (mut world, mut client) = resting();
@@ -435,6 +475,18 @@ fn and_so_is_one_whose_last_checkpoint_a_scrub_has_found_damaged() {
     let (mut world, _) = resting();
     world.store.retain(|path, _| !path.contains("/parts/"));
     world.pass(seconds(90));
+    assert_recovers(&mut world, &["a"]);
+}
+
+#[test]
+fn a_part_that_was_missing_and_is_found_damaged_is_not_cleared_by_a_listing() {
+    let (mut world, mut client) = resting();
+    let parts: Vec<_> = world.store.keys().filter(|path| path.contains("/parts/")).cloned().collect();
+    world.store.retain(|path, _| !parts.contains(path));
+    world.call(&mut client, Request::Scrub).unwrap();
+    world.store.extend(parts.into_iter().map(|path| (path, b"rot".to_vec())));
+    world.call(&mut client, Request::Scrub).unwrap();
+    world.call(&mut client, Request::Save).unwrap();
     assert_recovers(&mut world, &["a"]);
 }
 

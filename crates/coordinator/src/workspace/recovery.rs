@@ -166,7 +166,11 @@ impl Workspace {
         let Some(fallback) = state.saving.fallback(&state.metadata).filter(|_| !state.is_doubted) else {
             return;
         };
-        if self.shards.unloadable_shards(cx).any(|shard| !fallback.stranded.contains(&shard.variable)) {
+        if self
+            .shards
+            .unloadable_shards(cx)
+            .any(|shard| fallback.is_called_for_by(&state.metadata, shard.variable))
+        {
             let reason = "the checkpoint store was put back from a backup, and lacks the later checkpoints";
             let (checkpoint, generation) = (fallback.checkpoint, state.metadata.generation().next());
             log_in!(error, state, reason, "rolling back past the last checkpoint");

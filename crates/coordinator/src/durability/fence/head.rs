@@ -1,5 +1,7 @@
 //! The latest fence that the store has been found to hold.
 
+use std::collections::BTreeMap;
+
 use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::manifest::Serial;
 
@@ -14,6 +16,8 @@ pub(in crate::durability) struct Head {
     pub count: u64,
     /// A file that the store has had in its present life, and lacks.
     pub lacks: Option<String>,
+    /// By stem, the serial number of the newest manifest or tombstone.
+    pub newest: BTreeMap<String, Serial>,
 }
 
 impl Head {
@@ -21,5 +25,13 @@ impl Head {
     pub fn agrees_with(&self, lineage: &Lineage) -> bool {
         let newest = Serial { token: self.lineage.last, count: self.count };
         !self.lineage.has_diverged_from(lineage) && !lineage.excludes(newest)
+    }
+
+    /// Whether the store has something under this stem, and all of that is from before it parted from this lineage.
+    pub fn shares_stem_with(&self, lineage: &Lineage, stem: &str) -> bool {
+        self.newest.get(stem).is_some_and(|&serial| {
+            let holder = lineage.holder_of(serial.token).filter(|_| serial.token <= lineage.last);
+            holder.is_some() && holder == self.lineage.holder_of(serial.token) && !lineage.excludes(serial)
+        })
     }
 }

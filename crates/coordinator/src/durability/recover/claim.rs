@@ -1,5 +1,6 @@
 //! Claims a fencing token, unless the highest fence in the store shows that this log must not have one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stepwise_ledger::Ledger;
@@ -141,12 +142,13 @@ impl Claim {
                 look_further(cx, Head { leader, lineage, ..Head::default() })
             }
             (Stage::ListManifests(head), Ok(StoreOutput::Listed(paths))) => {
-                let (marks, names) =
-                    (Marks::among(paths), paths.iter().filter_map(|path| ManifestName::parse(path)));
-                let serials = names.filter(|name| !marks.is_copy(name)).map(|name| name.serial);
+                let names: BTreeSet<_> = paths.iter().filter_map(|path| ManifestName::parse(path)).collect();
+                let marks = Marks::among(paths);
+                let serials = names.iter().filter(|name| !marks.is_copy(name)).map(|name| name.serial);
                 let newest = serials.filter(|serial| serial.token == head.lineage.last).max();
                 let count = if is_ours(cx, &head) { 0 } else { newest.unwrap_or_default().count };
-                Stage::Judge(Head { count, lacks: find_lack(&cx.ledger, &head, paths), ..head })
+                let newest = names.into_iter().map(|name| (name.stem, name.serial)).collect();
+                Stage::Judge(Head { count, newest, lacks: find_lack(&cx.ledger, &head, paths), ..head })
             }
             (Stage::ReadFence(_), Ok(_)) => {
                 self.retry_at = cx.now + STORE_RETRY;

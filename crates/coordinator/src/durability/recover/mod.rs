@@ -15,7 +15,7 @@ use stepwise_ledger::format::{self, Decoded, Flaw};
 use stepwise_ledger::lineage::Lineage;
 use stepwise_ledger::lives::Regression;
 use stepwise_ledger::manifest::{
-    self, ALLOWANCES, MANIFESTS, ManifestName, Marks, RANGE_TOMBSTONES, RangeTombstone,
+    self, ALLOWANCES, MANIFESTS, ManifestName, Marks, RANGE_TOMBSTONES, RangeTombstone, Serial,
 };
 use stepwise_ledger::workspace::Metadata;
 use stepwise_protocol::coverage::Probe;
@@ -315,8 +315,17 @@ fn take_in(
     if metadata.serial != name.serial || stems != [&name.stem; 2] {
         return Err(MISPLACED.into());
     }
-    if cx.ledger.past_drops.tombstone_of(&metadata.folder) > Some(name.serial) && !marks.is_new_copy(name) {
-        cx.record(Change::RepeatDrop(metadata.folder));
+    // A tombstone stands for its older namesakes too, and the log may know only the last. A copy's serial number does not say how old it is.
+    let covers = |(folder, tombstone): &&(String, Serial)| {
+        let is_of_it = match marks.is_copy(name) {
+            true => *folder == metadata.folder && !marks.is_new_copy(name),
+            false => manifest::stem_of_folder(folder) == name.stem,
+        };
+        is_of_it && *tombstone > name.serial
+    };
+    let drop = cx.ledger.past_drops.iter().filter(covers).min_by_key(|(_, tombstone)| tombstone);
+    if let Some((folder, _)) = drop.cloned() {
+        cx.record(Change::RepeatDrop(folder));
         return Ok(None);
     }
     // It came late, or an operator has copied it here by hand. Nothing is deleted, since only the operator knows which.

@@ -56,7 +56,10 @@ impl OldDrops {
                         && cx.ledger.past_drops.tombstone_of(folder).is_none()
                         && cx.ledger.folders().all(|other| other != folder)
                 };
-                if let Some(folder) = decode_tombstone(bytes).ok().filter(is_news) {
+                // A damaged one still drops all older workspaces of its name, so it counts as of a folder that none of them had.
+                let folder =
+                    decode_tombstone(bytes).unwrap_or_else(|_| format!("{}-{}", name.stem, name.serial));
+                if is_news(&folder) {
                     cx.record(Change::PastDrop(folder, name.serial));
                 }
             }

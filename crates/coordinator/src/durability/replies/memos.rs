@@ -7,7 +7,7 @@ use stepwise_encoding::Encoding;
 use stepwise_ledger::change::Change;
 use stepwise_ledger::drops::PastDrops;
 use stepwise_ledger::lineage::Lineage;
-use stepwise_ledger::manifest::{Serial, Token};
+use stepwise_ledger::manifest::{Serial, Token, stem_of_folder};
 use stepwise_protocol::StoreId;
 use stepwise_protocol::control::{Command, Memo};
 
@@ -70,13 +70,19 @@ impl Memos {
                 continue;
             };
             highest = highest.max(lineage.last);
-            // Rule: a drop holds only in its own lineage. Another may have given its folder's name to a new workspace.
-            if cx.ledger.claimed.is_some() || !head.agrees_with(&lineage) {
+            if cx.ledger.claimed.is_some() {
                 continue;
             }
+            let agrees = head.agrees_with(&lineage);
             for (folder, tombstone) in drops.iter() {
+                // Rule: in another lineage a drop holds only if that has made no use of the name. It may have saved in the workspace, or
+                // given its folder's name to a new one.
+                let stem = stem_of_folder(folder);
+                let holds = agrees
+                    || head.shares_stem_with(&lineage, stem)
+                        && cx.ledger.folders().all(|other| stem_of_folder(other) != stem);
                 let is_known = cx.ledger.past_drops.tombstone_of(folder) >= Some(*tombstone);
-                if !is_known && !cx.ledger.dropped.contains_key(folder) {
+                if holds && !is_known && !cx.ledger.dropped.contains_key(folder) {
                     cx.record(Change::PastDrop(folder.clone(), *tombstone));
                 }
             }

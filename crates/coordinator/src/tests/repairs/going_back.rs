@@ -1,7 +1,9 @@
 //! A cluster goes back to a backup, and loads the best that is left.
 
 use stepwise_ledger::manifest::MANIFESTS;
-use stepwise_protocol::client::{Error, Reply, Request};
+use stepwise_ledger::saving::Repair;
+use stepwise_ledger::workspace::WorkspaceState;
+use stepwise_protocol::client::{CompiledId, Error, Reply, Request, Submit};
 use stepwise_tensor::Tensor;
 
 use super::{
@@ -12,7 +14,7 @@ use crate::StoreCall;
 use crate::tests::backups::lose_log_and_agents;
 use crate::tests::old_disks::{busy, resting};
 use crate::tests::world::backups::Store;
-use crate::tests::world::{PARAMETER, seconds};
+use crate::tests::world::{PARAMETER, seconds, step};
 
 #[test]
 fn a_cluster_that_starts_on_a_backup_goes_back_to_it_and_says_so() {
@@ -40,6 +42,54 @@ fn a_backup_is_gone_back_to_although_a_scrub_had_missed_its_parts() {
     world.put_back(backup);
     restart_everything(&mut world);
     assert_eq!(loaded_history(&mut world), ["a"]);
+}
+
+#[test]
+fn the_steps_of_a_variable_whose_first_value_went_with_the_store_are_told_as_lost() {
+    let (mut world, mut client) = resting();
+    let backup = world.store.clone();
+    let init = Tensor::from_slice(&[100_000], &vec![7i64; 100_000]).unwrap();
+    compile(&mut world, &mut client, "large", init, 100_000);
+    let Request::Submit(submit) = step("b", 1, 0) else { unreachable!() };
+    world.call(&mut client, Request::Submit(Submit { compiled: CompiledId(1), ..submit })).unwrap();
+    save(&mut world, &mut client);
+    world.pass(seconds(15));
+    world.put_back(backup);
+    restart_everything(&mut world);
+    world.pass(seconds(10));
+    let mut client = world.client("run");
+    let Err(Error::StepsLost(losses)) = world.run(&mut client, "c") else { panic!("no loss was told") };
+    assert!(losses.last().unwrap().reason.contains("backup"), "{losses:?}");
+    assert_eq!(loaded_history(&mut world), ["a"]);
+}
+
+/// The store stops answering at each call in turn.
+#[test]
+fn no_save_retires_the_backups_checkpoint_before_it_is_found_whole() {
+    let mut has_met_case = false;
+    for calls in 0..40 {
+        let (mut world, mut client) = resting();
+        let backup = world.store.clone();
+        world.settings.checkpoints_kept = 1;
+        world.elect();
+        world.reconnect(&mut client);
+        save_steps(&mut world, &mut client, &["b"]);
+        world.disconnect(PARAMETER);
+        world.put_back(backup);
+        world.pass(seconds(6));
+        world.reconnect(&mut client);
+        world.send(&mut client, step("c", 1, 0));
+        world.send(&mut client, Request::Save);
+        world.store_calls_left = Some(calls);
+        world.join(PARAMETER);
+        world.pass(seconds(3));
+        let WorkspaceState { metadata, saving, .. } = world.ledger.workspaces.values().next().unwrap();
+        if let Repair::Owed(Some(fallback)) = saving.repair() {
+            assert!(metadata.checkpoint(fallback.checkpoint).is_some(), "after {calls} calls");
+            has_met_case |= metadata.saved_step().0 == 3;
+        }
+    }
+    assert!(has_met_case);
 }
 
 #[test]
