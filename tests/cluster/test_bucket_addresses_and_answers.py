@@ -27,6 +27,17 @@ def test_an_address_that_would_mean_another_place_is_refused(tmp_path, monkeypat
         assert not bucket.objects
 
 
+def test_an_export_goes_under_no_escape_that_could_be_meant_as_it_stands(tmp_path):
+    save_alone(tmp_path, "w", a=1)
+    with ScriptedBucket() as bucket:
+        with pytest.raises(sw.Error, match="%253A"):
+            sw.serving.export(tmp_path, "w", bucket.url("t=12%3A00"))
+        for place in "t=12%253A00", "t=12:00", "run%231":
+            sw.serving.export(tmp_path, "w", bucket.url(place))
+        assert {key.split("/")[0] for key in bucket.objects} == {"t=12%3A00", "t=12:00", "run#1"}
+        assert only_value(sw.serving.load(bucket.url("t=12%3A00"))["t"]) == 1
+
+
 def test_a_file_of_first_values_takes_no_secret_in_its_address():
     with pytest.raises(ValueError, match="AWS_") as refusal:
         sw.init.from_file("s3://bucket/t.safetensors?secret_access_key=hush")

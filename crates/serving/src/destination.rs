@@ -33,6 +33,7 @@ impl<'a> Destination<'a> {
         wanted: (&'a Export, Option<&'a Export>),
     ) -> Result<Self> {
         let store = Store::open(location)?;
+        check_escapes(store.location())?;
         let folder = (!location.starts_with("s3://"))
             .then(|| Path::new(location.strip_prefix("file://").unwrap_or(location)));
         if let Some(folder) = folder {
@@ -136,5 +137,18 @@ impl<'a> Destination<'a> {
             "{}/{name} is missing: empty that place, and export again",
             self.store.location()
         ))
+    }
+}
+
+/// A bucket's address is a URL, but other tools, and datasets, take the names in one as they stand. So an export is written only under
+/// escapes that cannot be done without.
+fn check_escapes(location: &str) -> Result<()> {
+    let escapes = location.strip_prefix("s3://").into_iter().flat_map(|rest| rest.split('%').skip(1));
+    let mut codes = escapes.filter_map(|rest| rest.get(..2));
+    match codes.find(|code| u8::from_str_radix(code, 16).is_ok_and(|byte| !b"#%?".contains(&byte))) {
+        Some(code) => Err(Error::Refused(format!(
+            "{location} could mean two places. Write %25{code} if the name has '%{code}' in it, or else the character itself"
+        ))),
+        None => Ok(()),
     }
 }
