@@ -25,7 +25,7 @@ None but the last was built.
 ## What we got wrong
 
 - At first the leader looked for the copy's manifest, and not its mark. A killed command's manifest then [outranked confirmed saves](bugs/late_manifest_of_a_killed_copy_outranks_confirmed_saves.md). We had taken that to fail only later saves.
-- Masters of `dd8ab6c7` [took the number for a sign of an old log](bugs/new_copy_makes_released_masters_give_up_their_log.md). The command now uses it only under a fence in format 8.
+- Masters of `dd8ab6c7` [took the number for a sign of an old log](bugs/new_copy_makes_released_masters_give_up_their_log.md). The command then used it only under a fence in format 8, and now [refuses any other](bugs/copy_opens_empty_beside_masters_of_an_earlier_release.md).
   To keep the low number and rank a marked manifest higher would have changed every reader of a listing.
 
 ## What it costs

@@ -6,8 +6,6 @@
 
 **Cause.** They know no marks, and took the copy's serial number for a sign that their log was old.
 
-**Fix.** Once all masters are upgraded, their fences are in store format 8, a lone master's too. The command takes the term's last number only under such a fence, and otherwise the number that it took before.
+**Fix.** Once all masters are upgraded, their fences are in store format 8, a lone master's too. The command [refuses any other store](copy_opens_empty_beside_masters_of_an_earlier_release.md). At first it took a low number there, which a slow first manifest could hide.
 
-**Cost.** Until the first change of leader after an upgrade, a copy can still [lose to a slow first manifest](copy_opens_empty_behind_a_slow_first_manifest.md).
-
-**Test.** `test_a_copy_is_not_ahead_of_the_log_of_an_earlier_release`, in `tests/cluster/test_copies_and_leaders.py`.
+**Test.** `test_nothing_is_copied_to_a_store_until_its_masters_are_upgraded`, in `tests/cluster/test_copies_and_leaders.py`.

@@ -1,11 +1,13 @@
 # A copy that nobody has opened is not counted against a quota
 
-**Still open.** (other) A workspace that `stepwise store copy` has brought counts against its owner's memory quota only once it has been opened, so the owner can fill the quota meanwhile and then have both. Open it after the copy.
-
 **Found by** the test pass on the core and the operator's tools, at `4fbad071`.
 
-**Cause.** The command checks the quota, and the leader sums only the workspaces in its log. It refuses none that it takes in from the store, since that may be a recovery.
+**How it showed.** The owner filled the quota after the copy, then opened that, and had both.
 
-**Fix.** None has been built. To take each copy in at once restarts every workspace's steps, and still leaves the seconds until the leader's next listing.
+**Cause.** The command checks the quota, and the leader sums only the workspaces in its log. It held none that it took in from the store to a quota, since that may be a recovery.
 
-**Test.** `test_a_copy_that_nobody_has_opened_counts_against_the_quota`, in `tests/open_bugs/test_open_backups_and_copies.py`.
+**Fix.** The mark tells a copy from a recovery. Its variables are placed like those whose drops were undone, in the room and the quota that others leave. To count a copy before it is opened would still leave the seconds until the leader's next listing.
+
+**Cost.** A copy that no longer fits raises `Unavailable` until it does. The program that showed the bug expects the other workspace's new variable to be refused, and that still succeeds.
+
+**Test.** `test_a_copy_waits_for_the_quota_that_its_owner_has_filled_since`, in `tests/cluster/test_copies_and_limits.py`.

@@ -347,9 +347,6 @@ def test_a_workspace_is_copied_by_the_command_and_refused_if_by_hand(saved, tmp_
             cluster.session("night")
         store_command("copy", "night", "--from", saved, "--store", tmp_path)
         store_command("clean", "--store", tmp_path)
-        for name, complaint in [("night", "has had"), ("day", "no workspace")]:
-            said = store_command("copy", name, "--from", saved, "--store", tmp_path, succeeds=False)
-            assert complaint in said
 
         def opened():
             try:
@@ -359,6 +356,9 @@ def test_a_workspace_is_copied_by_the_command_and_refused_if_by_hand(saved, tmp_
 
         with eventually(opened) as session:
             assert state(session) == state_after(3)
+        for name, complaint in [("night", "has had"), ("day", "no workspace")]:
+            said = store_command("copy", name, "--from", saved, "--store", tmp_path, succeeds=False)
+            assert complaint in said
 
 
 @pytest.mark.parametrize("kind", ["folder", "s3"])

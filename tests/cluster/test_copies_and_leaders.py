@@ -146,12 +146,55 @@ def test_the_late_manifest_of_a_killed_copy_outranks_no_save(tmp_path):
         assert only_value(sw.serving.load(tmp_path / "export")["t"]) == 100
 
 
-def test_a_copy_is_not_ahead_of_the_log_of_an_earlier_release(tmp_path):
-    """Its masters know no marks, and would give their log up."""
+def test_nothing_is_copied_to_a_store_until_its_masters_are_upgraded(tmp_path):
+    """Those of an earlier release know no marks. They could hide the copy, or give their log up for it."""
     source, store = tmp_path / "source", tmp_path / "store"
     save_alone(source, "w", a=7)
     with tarfile.open(Path(__file__).with_name("old_stores") / "format-4.tar.gz") as archive:
         archive.extractall(store, filter="data")
+    copy, before = ("store", "copy", "w", "--from", source, "--store", store), folders.files(store, "**/*")
+    assert "upgraded" in stepwise(*copy, succeeds=False)
+    assert folders.files(store, "**/*") == before
+    with sw.local(1, 1, store=store) as cluster:
+        eventually(lambda: outcome(start(*copy))[0])
+        assert only_value(cluster.session("w").read("t")) == 7
+
+
+def test_a_copy_that_has_lost_its_mark_costs_no_log(tmp_path):
+    """The `put-back` of an earlier release leaves the mark out."""
+    source, store, data = (tmp_path / name for name in ("source", "store", "data"))
+    save_alone(source, "w", a=7)
+    save_alone(store, "neighbour", data, a=1)
     stepwise("store", "copy", "w", "--from", source, "--store", store)
-    (mark,) = folders.files(store, "manifests/w-*/*.copying")
-    assert int(mark.name.split("-")[1][:10]) < 100
+    stepwise("store", "put-back", store, "--store", store)
+    for mark in folders.files(store, "manifests/w-*/*.copying"):
+        mark.unlink()
+    with sw.local(1, 1, store=store, data=data) as cluster:
+        assert only_value(cluster.session("w").read("t")) == 7
+        assert not any("log was lost" in it.reason for it in cluster.session("neighbour").losses())
+
+
+@pytest.mark.parametrize("has_term_ended", [False, True])
+def test_a_copy_that_is_killed_after_its_manifest_can_be_run_again(tmp_path, has_term_ended):
+    """If its term has ended, the manifest does not count yet, and a range tombstone could drop it."""
+    save_alone(source := tmp_path / "source", "w", a=7)
+    save_alone(other := tmp_path / "other", "w", a=8)
+    with ScriptedBucket() as bucket:
+        save_alone(store := bucket.url("store"), "neighbour", a=1)
+        is_held, may_go = hold_first_manifest(bucket, "operator")
+        with start(
+            "store", "copy", "w", "--from", source, "--store", bucket.url("store", "operator")
+        ) as copy:
+            is_held.wait()
+            copy.kill()
+        try:
+            if has_term_ended:
+                with sw.local(1, 1, store=store) as cluster:
+                    compact(cluster, lambda: bucket.under("store/manifests/tombstones/"))
+        finally:
+            may_go.set()
+        eventually(lambda: any(bucket.under("store/manifests/w-").values()))
+        assert "has had" in stepwise("store", "copy", "w", "--from", other, "--store", store, succeeds=False)
+        stepwise("store", "copy", "w", "--from", source, "--store", store)
+        with sw.local(1, 1, store=store) as cluster, cluster.session("w") as session:
+            assert only_value(session.read("t")) == 7

@@ -1,11 +1,14 @@
 """A copy or a backup meets another record of the same name."""
 
 import contextlib
+import os
 import shutil
+import signal
+import threading
 
 import pytest
 from scripted_bucket import ScriptedBucket
-from store_commands import SHAPE, only_value, save, save_alone, stepwise
+from store_commands import SHAPE, only_value, outcome, save, save_alone, start, stepwise
 from waiting import eventually
 
 import stepwise as sw
@@ -107,6 +110,37 @@ def test_a_copy_that_was_cut_short_spoils_no_backup(tmp_path):
     assert "a copy that has not ended" in said and "is whole. Workspaces: 1" in said
     stepwise("store", "put-back", store, "--store", new := tmp_path / "new")
     assert "has not ended" not in stepwise("store", "check", new)
+
+
+def test_a_copy_that_was_overtaken_does_not_excuse_its_namesakes_missing_manifest(tmp_path):
+    """A job makes the workspace after the command's first look, and before its mark."""
+    save_alone(other := tmp_path / "other", "w", a=1)
+    is_held, may_go = threading.Event(), threading.Event()
+
+    def hold_mark(request):
+        if request.method == "PUT" and request.key.endswith(".copying"):
+            is_held.set()
+            may_go.wait()
+        return bucket.perform(request)
+
+    with ScriptedBucket() as bucket:
+        with sw.local(1, 1, store=(store := bucket.url("store"))) as cluster:
+            cluster.session("own")
+            bucket.script = hold_mark
+            with start("store", "copy", "w", "--from", other, "--store", store) as copy:
+                is_held.wait()
+                os.kill(copy.pid, signal.SIGSTOP)
+                try:
+                    save(cluster.session("w"), 7, "kept")
+                finally:
+                    may_go.set()
+                    os.kill(copy.pid, signal.SIGCONT)
+                assert not outcome(copy)[0]
+        assert "is whole" in stepwise("store", "check", store)
+        for key, body in bucket.under("store/manifests/w-").items():
+            if body:
+                del bucket.objects[key]
+        assert "has no manifest" in stepwise("store", "check", store, succeeds=False)
 
 
 @pytest.mark.parametrize("use", ["fork", "warm start"])

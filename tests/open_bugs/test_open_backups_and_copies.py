@@ -1,9 +1,11 @@
 """Open bugs of backups that lack history, and of copied workspaces."""
 
+import shutil
 import subprocess
 
 from known_issues import expect_fixed, known_issue
 from troubles import error_of
+from waiting import eventually
 
 import stepwise as sw
 from harness import folders
@@ -15,7 +17,6 @@ def stepwise(*arguments):
 
 
 def save(session, value, name=None):
-    """The variable takes 4096 bytes."""
     session.write(sw.Graph().variable("t", (256, 4)), value)
     session.save(keep=name)
 
@@ -35,14 +36,20 @@ def test_an_incomplete_backup_falls_back_from_a_missing_file_of_history(tmp_path
     expect_fixed(not error, repr(error))
 
 
-@known_issue("unopened_copy_is_not_counted_against_a_quota")
-def test_a_copy_that_nobody_has_opened_counts_against_the_quota(tmp_path):
-    source, store = tmp_path / "source", tmp_path / "store"
-    with sw.local(1, 1, store=source) as cluster, cluster.session("w") as session:
-        save(session, 1)
-    with sw.local(1, 1, store=store) as cluster, cluster.session("second") as session:
-        stepwise("allow", "--each-user", "--memory=6000", "--connect", cluster.address)
-        stepwise("store", "copy", "w", "--from", source, "--store", store)
-        error = error_of(save, session, 1)
-    assert isinstance(error, sw.PlacementError | None)
-    expect_fixed(error, "the owner has 8192 bytes")
+@known_issue("erased_workspace_cannot_be_copied_in_once_the_cluster_has_started")
+def test_a_workspace_that_a_put_back_erased_can_be_copied_in_after_a_start(tmp_path):
+    store, data = tmp_path / "store", tmp_path / "data"
+    for name in "neighbour", "w":
+        with sw.local(1, 1, store=store, data=data) as cluster, cluster.session(name) as session:
+            save(session, 1)
+        shutil.copytree(store, tmp_path / f"with-{name}")
+    stepwise("store", "put-back", tmp_path / "with-neighbour", "--store", store)
+    stepwise("store", "clean", "--store", store)
+    with sw.local(1, 1, store=store, data=data):
+        eventually(lambda: folders.files(store, "manifests/w-*/*"))
+    copy = ("store", "copy", "w", "--from", tmp_path / "with-w", "--store", store)
+    try:
+        stepwise(*copy)
+    except subprocess.CalledProcessError as error:
+        assert b"has or has had" in error.stderr
+        expect_fixed(False, error.stderr)

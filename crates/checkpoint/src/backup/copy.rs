@@ -3,14 +3,11 @@
 //! A mark comes first and the manifest last, and no file is replaced. The mark stays until a cluster has taken the workspace in.
 
 use stepwise_ledger::format;
-use stepwise_ledger::manifest::{self, FENCES, ManifestName, RANGE_TOMBSTONES, Serial};
+use stepwise_ledger::manifest::{self, COPY_COUNT, FENCES, ManifestName, Marks, Serial};
 use stepwise_ledger::workspace::Metadata;
 
 use super::{Backup, Copied, Findings, admission};
 use crate::{Result, Store, StoreError, manifests};
-
-/// The highest count that a name has digits for. No leader gets that far.
-const LAST_COUNT: u64 = 9_999_999_999;
 
 impl Backup {
     /// Adds its workspace to the present life of a store that has no record of that name. A cluster takes it in when it is first opened.
@@ -18,38 +15,74 @@ impl Backup {
         const OVERTAKEN: &str = "a workspace of that name has just been made there";
         self.require(&self.findings, true)?;
         let target = store.as_shown().await?;
-        let refuse =
-            |why: &str| Err(StoreError::Invalid(format!("cannot copy to {}: {why}", store.location())));
+        let refuse = |why: &str| Err(refusal(store, why));
         if target.identity().is_none() {
             return refuse("it is no checkpoint store yet. Start a cluster on it first");
         }
         let (newest, bytes) = self.manifests.last().expect("it has a workspace");
-        if !names_of(&target, &newest.stem).await?.is_empty() {
-            return refuse("it has or has had a workspace of that name");
-        }
         let metadata = manifests::decode(&self.source, bytes).await?.and_then(|(decoded, _)| decoded.whole());
         let mut metadata = metadata
             .map_err(|reason| StoreError::damaged(self.source.place(&newest.path()), reason.to_string()))?;
-        if let Err(why) = admission::admit(&target, &mut metadata).await? {
+        let admission = admission::admit(&target, &mut metadata).await?;
+        metadata.note_read_from_backup();
+        let Some(landed) = earlier_tries(&target, &newest.stem, &metadata).await? else {
+            return refuse("it has or has had a workspace of that name");
+        };
+        if let Some(last) = landed.last().cloned() {
+            // Its files came before its manifest.
+            let findings = self.findings.clone();
+            return if publish(&target, last, metadata, landed).await? {
+                Ok(findings)
+            } else {
+                refuse(OVERTAKEN)
+            };
+        }
+        if let Err(why) = admission {
             return refuse(&why);
         }
         // Rule: a copy that is refused leaves nothing. What it had written could not be deleted safely, since another may be running.
         self.require(&self.check().await?, true)?;
         let name = name_of_copy(&target, newest).await?;
         add_file(&target, &name.copy_mark(), Vec::new()).await?;
+        add_file(&target, &name.folder_mark(&metadata.folder), Vec::new()).await?;
         let findings = self.copy_files(Some(&target), &mut Copied::new()).await?;
         self.require(&findings, true)?;
-        metadata.note_read_from_backup();
-        if publish(&target, name, metadata).await? { Ok(findings) } else { refuse(OVERTAKEN) }
+        if publish(&target, name, metadata, landed).await? { Ok(findings) } else { refuse(OVERTAKEN) }
     }
 }
 
-/// Writes the manifest whose name has been `marked`, and says whether the store then has the copy.
+fn refusal(store: &Store, why: &str) -> StoreError {
+    StoreError::Invalid(format!("cannot copy to {}: {why}", store.location()))
+}
+
+/// The manifests that earlier tries at this very copy have left, oldest first, unless the store has any other record of the name.
+async fn earlier_tries(store: &Store, stem: &str, copy: &Metadata) -> Result<Option<Vec<ManifestName>>> {
+    let paths = store.list(&manifest::manifests_of(stem)).await?;
+    let mut names: Vec<_> = paths.iter().filter_map(|path| ManifestName::parse(path)).collect();
+    names.sort();
+    let marks = Marks::among(&paths);
+    for name in &names {
+        if !marks.is_new_copy(name) || store.get(&name.path()).await? != Some(encode(name, copy)) {
+            return Ok(None);
+        }
+    }
+    Ok(Some(names))
+}
+
+fn encode(name: &ManifestName, copy: &Metadata) -> Vec<u8> {
+    format::encode_manifest(&Metadata { serial: name.serial, ..copy.clone() }, copy.committed)
+}
+
+/// Writes the manifest whose name has been `marked`, unless it is among those `written`, and says whether the store then has the copy.
 ///
 /// Rule: a copy counts once its manifest has landed within the term that it is named for. Every later leader then lists it, so a range
 /// tombstone of theirs that does not spare it tells of its drop. Its mark is written before the look for a leader's manifest.
-async fn publish(store: &Store, mut marked: ManifestName, mut metadata: Metadata) -> Result<bool> {
-    let mut written = Vec::new();
+async fn publish(
+    store: &Store,
+    mut marked: ManifestName,
+    metadata: Metadata,
+    mut written: Vec<ManifestName>,
+) -> Result<bool> {
     loop {
         let name = name_of_copy(store, &marked).await?;
         let others = names_of(store, &name.stem).await?.into_iter().filter(|it| !written.contains(it));
@@ -66,8 +99,7 @@ async fn publish(store: &Store, mut marked: ManifestName, mut metadata: Metadata
             marked = name;
             continue;
         }
-        metadata.serial = name.serial;
-        add_file(store, &name.path(), format::encode_manifest(&metadata, metadata.committed)).await?;
+        add_file(store, &name.path(), encode(&name, &metadata)).await?;
         written.push(name);
     }
 }
@@ -94,20 +126,19 @@ async fn names_of(store: &Store, stem: &str) -> Result<Vec<ManifestName>> {
     Ok(paths.iter().filter_map(|path| ManifestName::parse(path)).collect())
 }
 
-/// It has the last serial number of the store's present term, unless the source's is higher. So it outranks all that is on its way.
+/// It has the last serial number of the store's present term, or of the source's if that is higher. So it outranks all that is on its way.
+///
+/// Rule: nothing is copied beside masters of an earlier release. They know no marks, so a first manifest of theirs could hide the copy.
 async fn name_of_copy(store: &Store, source: &ManifestName) -> Result<ManifestName> {
     let fences = store.list(FENCES).await?;
     let token = fences.iter().filter_map(|path| manifest::fence_token(path)).max().unwrap_or_default();
-    let serial =
-        match store.get(&manifest::fence_path(token)).await?.is_some_and(|it| format::is_upgraded_fence(&it))
-        {
-            true => Serial { token, count: LAST_COUNT },
-            // Masters of an earlier release would take their log for old if it had not reached the number.
-            false => names_of(store, RANGE_TOMBSTONES)
-                .await?
-                .iter()
-                .map(|it| it.serial)
-                .fold(Serial { token, count: 0 }, Ord::max),
-        };
-    Ok(ManifestName { serial: source.serial.max(serial), ..source.clone() })
+    if store.get(&manifest::fence_path(token)).await?.is_some_and(|it| !format::is_upgraded_fence(&it)) {
+        return Err(refusal(
+            store,
+            "its last fence does not show that every master is of this release, and an earlier one could hide the copy. \
+             Have all the masters running, and upgraded, first",
+        ));
+    }
+    let serial = Serial { token: token.max(source.serial.token), count: COPY_COUNT };
+    Ok(ManifestName { serial, ..source.clone() })
 }

@@ -147,13 +147,14 @@ impl Backup {
         for (_, names) in by_stem.iter().filter(|(stem, _)| only.is_none_or(|only| only == *stem)) {
             backup.choose_manifests(names, range_tombstone.as_ref()).await?;
         }
-        backup.find_orphans(&by_stem, range_tombstone.as_ref());
+        backup.find_orphans(&listed, &by_stem, range_tombstone.as_ref());
         Ok(backup)
     }
 
-    /// Notes the folders that no manifest accounts for.
+    /// Notes the folders that no manifest accounts for, given all that was `listed` beside the manifests.
     fn find_orphans(
         &mut self,
+        listed: &[String],
         by_stem: &BTreeMap<String, BTreeSet<ManifestName>>,
         range_tombstone: Option<&manifest::RangeTombstone>,
     ) {
@@ -166,8 +167,11 @@ impl Backup {
         for folder in
             Vec::from_iter(manifest::orphans_among(unaccounted, was_dropped).into_iter().map(String::from))
         {
-            let (data, copy) =
-                (manifest::data_of(&folder), self.marks.last_copy(manifest::stem_of_folder(&folder)));
+            // A copy that was refused or cut short excuses no other workspace of its name.
+            let brings_it = |copy: &&ManifestName| {
+                copy.stem == manifest::stem_of_folder(&folder) && listed.contains(&copy.folder_mark(&folder))
+            };
+            let (data, copy) = (manifest::data_of(&folder), self.marks.copies().filter(brings_it).max());
             // A cluster that has taken a copy in writes under later serial numbers.
             let mut origins = self.files.keys().filter_map(|path| manifest::origin_of(path));
             if copy

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    BACKUP_SUFFIX, COPY_SUFFIX, MANIFESTS, ManifestName, Serial, WORKSPACES, fence_token, stem_of_folder,
+    BACKUP_SUFFIX, COPY_COUNT, COPY_SUFFIX, MANIFESTS, ManifestName, Serial, WORKSPACES, fence_token,
+    stem_of_folder,
 };
 
 /// The manifests that a command has brought, and no leader of this life has written.
@@ -16,10 +17,13 @@ pub struct Marks {
 impl Marks {
     /// Reads a listing of manifests.
     pub fn among(paths: &[String]) -> Self {
-        let marked = |suffix: &str| {
-            paths.iter().filter_map(|path| ManifestName::parse(path.strip_suffix(suffix)?)).collect()
+        let marked = |suffix: &'static str| {
+            paths.iter().filter_map(move |path| ManifestName::parse(path.strip_suffix(suffix)?))
         };
-        Self { put_back: marked(BACKUP_SUFFIX), copied: marked(COPY_SUFFIX) }
+        let put_back: BTreeSet<_> = marked(BACKUP_SUFFIX).collect();
+        // The put-back of an earlier release leaves a copy's own mark out.
+        let unmarked = put_back.iter().filter(|name| name.serial.count == COPY_COUNT).cloned();
+        Self { copied: marked(COPY_SUFFIX).chain(unmarked).collect(), put_back }
     }
 
     /// Rule: no leader of this store has taken a copy's serial number. So it is no late write, and no sign of an old log.

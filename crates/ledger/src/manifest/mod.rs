@@ -6,6 +6,7 @@
 //! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
 //! manifests/STEM/SERIAL.backup                   says that one was put back, and stands in until a later one is whole
 //! manifests/STEM/SERIAL.copying                  says that one is of a copy, which no cluster has taken in yet
+//! manifests/STEM/SERIAL.CREATION.brings          says which folder that copy writes
 //! manifests/tombstones/SERIAL                    the newest drops every older workspace that it does not name
 //! manifests/allowances/SERIAL                    the newest has every quota and priority
 //! workspaces/FOLDER/history/SERIAL.FIRST-LAST    steps and their keys
@@ -49,6 +50,9 @@ pub const RECORD_DRAFT: &str = ".unpublished";
 const TOMBSTONE_SUFFIX: &str = ".dropped";
 const BACKUP_SUFFIX: &str = ".backup";
 const COPY_SUFFIX: &str = ".copying";
+const FOLDER_SUFFIX: &str = ".brings";
+/// The count in a copy's serial number, which is the highest that a name has digits for. No leader gets that far.
+pub const COPY_COUNT: u64 = 9_999_999_999;
 /// The step numbers that a manifest reserves. More are asked for when half are left, so even at 10,000 steps
 /// a second the store can be away for minutes before a step waits for it.
 pub const RESERVED_STEPS: u64 = 10_000_000;
@@ -140,6 +144,11 @@ impl ManifestName {
     /// written a whole manifest of its own, so that nothing of the copy is taken for a drop's leftovers.
     pub fn copy_mark(&self) -> String {
         self.path() + COPY_SUFFIX
+    }
+
+    /// The empty object which says that the copy with this name writes this folder. It goes with the [`Self::copy_mark`].
+    pub fn folder_mark(&self, folder: &str) -> String {
+        format!("{}.{}{FOLDER_SUFFIX}", self.path(), creation_of(folder).unwrap_or_default())
     }
 }
 

@@ -20,14 +20,15 @@ pub(in crate::durability) fn own_fence(cx: &Context, lineage: &Lineage) -> Vec<u
 
 /// Leaves it to a new coordinator to make another fence, if the masters have changed too much for this one.
 ///
-/// Rule: the newest fence names one of its leader's fellow masters, unless the leader is alone.
+/// Rule: the newest fence names one of its leader's fellow masters, unless the leader is alone, and says whether they are all upgraded.
 pub(in crate::durability) fn renew_if_outdated(cx: &mut Context) {
     if cx.fence.token().is_none() || cx.is_resigning || cx.store_error.is_some() {
         return;
     }
     let named = &cx.fence.masters[1..];
     let is_alone_still = named.is_empty() && others(cx).next().is_none();
-    if !is_alone_still && !others(cx).any(|address| named.contains(address)) {
+    let has_upgraded = !cx.fence.is_upgraded && cx.ledger.log_version() >= 12;
+    if has_upgraded || !is_alone_still && !others(cx).any(|address| named.contains(address)) {
         resign(cx);
     }
 }

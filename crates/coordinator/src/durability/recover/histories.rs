@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use stepwise_ledger::catalog::disown;
+use stepwise_ledger::catalog::{disown, suspended};
 use stepwise_ledger::change::{Change, Edit, RollBack};
 use stepwise_ledger::format::{Decoded, Flaw};
 use stepwise_ledger::manifest::{self, ManifestName};
@@ -229,6 +229,10 @@ fn adopt_workspace(cx: &mut Context, mut metadata: Metadata, is_copy: bool) {
         exact: false,
         is_restore: false,
     };
+    // Rule: a copy's variables get only the room and the quota that others leave, since those may have grown since the command looked.
+    if is_copy {
+        metadata.catalog.values_mut().for_each(|entry| entry.homes = suspended(&entry.homes));
+    }
     let id = cx.ledger.next_workspace;
     let (outline, fragments) = metadata.split();
     record_fragments(cx, fragments);

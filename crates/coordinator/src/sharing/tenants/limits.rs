@@ -19,11 +19,6 @@ use crate::settings::PAYLOAD_BYTES;
 const HEADROOM_BYTES: u64 = 128 << 20;
 /// However full a task is, each user may have programs there of its headroom's size, or of this if that is more.
 const LEAST_PROGRAM_BYTES: u64 = 8 << 20;
-/// A user who has a quota, and no limit on the store, may keep this many times the quota there. Each of five checkpoints may
-/// take twice the variables' size, and uploads more than that.
-const STORE_BYTES_A_QUOTA: u64 = 20;
-/// However small a user's quota is, the limit on the store that follows from it is at least this.
-const LEAST_STORE_BYTES: u64 = 1 << 30;
 
 impl Context {
     pub fn tenant_id(&self, id: WorkspaceId) -> u32 {
@@ -63,14 +58,7 @@ impl Context {
 
     /// How much of something a user may have.
     pub fn limit(&self, user: Option<&str>, limit: Limit) -> u64 {
-        let set = self.allowances_of(user).find_map(|allowance| allowance.limits.get(&limit).copied());
-        let from_quota = || {
-            let quota = self.allowances_of(user).find_map(|allowance| allowance.memory_bytes)?;
-            Some(quota.saturating_mul(STORE_BYTES_A_QUOTA).max(LEAST_STORE_BYTES))
-        };
-        let set = if limit == Limit::StoreBytes { set.or_else(from_quota) } else { set };
-        let most =
-            set.unwrap_or_else(|| if user.is_some() { limit.for_users() } else { limit.for_operators() });
+        let most = limit.under(self.allowances_of(user), user.is_some());
         if limit == Limit::MessageBytes { most.min(PAYLOAD_BYTES as u64) } else { most }
     }
 

@@ -1,0 +1,13 @@
+# A copy opens empty beside masters of an earlier release
+
+**Found by** the test pass on the fixes to the store, at `bff728ca`.
+
+**How it showed.** A job connected to `w` on a cluster of `dd8ab6c7`, whose first manifest of it was slow. This release's `store copy` said "Copied", and the job opened `w` empty.
+
+**Cause.** That leader does not look for a copy after its manifest has landed, and the command cannot see a write that is on its way. No serial number helps: a low one is hidden, and a high one fails the job's saves.
+
+**Fix.** The command refuses a store whose last fence is not in format 8. A leader makes a new fence as soon as all masters are upgraded, a lone one too.
+
+**Cost.** To copy into a store of an earlier release, this release's masters must have run on it. That goes for an older backup that is put back, too. A lone master hands over to itself once in its upgrade.
+
+**Test.** `test_nothing_is_copied_to_a_store_until_its_masters_are_upgraded`, in `tests/cluster/test_copies_and_leaders.py`.
