@@ -110,8 +110,9 @@ def _by_column(ranges: list[Range]) -> list[tuple[int, int]]:
 def refuse_other_offsets(session: Session, wanted: Mapping[str, Offsets]) -> None:
     """Given tables' offsets by the names of their records of hashes, which exist. It keeps any new ones."""
     held = {info.name: info for info in session.variables()}
-    with_offsets = {name.rpartition(_STEM)[0] for name in held}
-    _inherit(session, {held[name]: it.table for name, it in wanted.items() if name not in with_offsets})
+    # Another session may have dropped a record meanwhile.
+    bare = held.keys() - {name.rpartition(_STEM)[0] for name in held}
+    _inherit(session, {held[name]: it.table for name, it in wanted.items() if name in bare})
 
     def read(snapshot: Snapshot) -> dict[str, dict[str, list[Range]]]:
         found: dict[str, dict[str, list[Range]]] = {name: {} for name in wanted}
