@@ -6,6 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::Limit;
 
+/// A user who has a quota, and no limit on the store, may keep this many times the quota there. Each of five checkpoints may
+/// take twice the variables' size, and uploads more than that.
+const STORE_BYTES_A_QUOTA: u64 = 20;
+/// However small a user's quota is, the limit on the store that follows from it is at least this.
+const LEAST_STORE_BYTES: u64 = 1 << 30;
+
 /// Whose steps go first, where steps compete.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -50,4 +56,22 @@ pub struct Allowance {
     pub owner: Option<String>,
     /// For a user: whether their access has ended. No later allowance clears it.
     pub is_revoked: bool,
+}
+
+impl Limit {
+    /// What a user or an operator has under these allowances, of which the first that says anything counts.
+    pub fn under<'a>(self, allowances: impl Iterator<Item = &'a Allowance>, is_user: bool) -> u64 {
+        let mut quota = None;
+        for allowance in allowances {
+            if let Some(&most) = allowance.limits.get(&self) {
+                return most;
+            }
+            quota = quota.or(allowance.memory_bytes);
+        }
+        match quota.filter(|_| self == Self::StoreBytes) {
+            Some(quota) => quota.saturating_mul(STORE_BYTES_A_QUOTA).max(LEAST_STORE_BYTES),
+            None if is_user => self.for_users(),
+            None => self.for_operators(),
+        }
+    }
 }

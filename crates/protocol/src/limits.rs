@@ -2,14 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::client::Allowance;
-
-/// A user who has a quota, and no limit on the store, may keep this many times the quota there. Each of five checkpoints may
-/// take twice the variables' size, and uploads more than that.
-const STORE_BYTES_A_QUOTA: u64 = 20;
-/// However small a user's quota is, the limit on the store that follows from it is at least this.
-const LEAST_STORE_BYTES: u64 = 1 << 30;
-
 /// Something of which each user may have only so much. An operator can change any of them for any user.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -78,22 +70,6 @@ impl Limit {
     /// The limit of this name.
     pub fn named(name: &str) -> Option<Self> {
         Self::ALL.into_iter().find(|limit| limit.name() == name)
-    }
-
-    /// What a user or an operator has under these allowances, of which the first that says anything counts.
-    pub fn under<'a>(self, allowances: impl Iterator<Item = &'a Allowance>, is_user: bool) -> u64 {
-        let mut quota = None;
-        for allowance in allowances {
-            if let Some(&most) = allowance.limits.get(&self) {
-                return most;
-            }
-            quota = quota.or(allowance.memory_bytes);
-        }
-        match quota.filter(|_| self == Self::StoreBytes) {
-            Some(quota) => quota.saturating_mul(STORE_BYTES_A_QUOTA).max(LEAST_STORE_BYTES),
-            None if is_user => self.for_users(),
-            None => self.for_operators(),
-        }
     }
 
     /// What a user has unless an operator says otherwise.
