@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -126,6 +127,25 @@ def test_a_signal_reaches_the_program_once_and_it_has_time_to_save(start, tmp_pa
     launcher = start(executable(), "launch", "slurm", *size, "--", "bash", "-c", line)
     send(launcher.pid, number)
     assert launcher.communicate(timeout=60)[0].split() == [b"%d" % number]
+
+
+@pytest.mark.parametrize("line", ["{} | {}", "exec > >({1}); sleep 600 & {0}; true"])
+def test_a_filter_that_is_behind_passes_on_the_programs_last_words(start, tmp_path, line):
+    (tmp_path / "train.py").write_text(COUNTS_SIGNALS)
+    size = "--parameter-tasks=1", "--compute-tasks=1"
+    program, tee = (
+        f"(echo $BASHPID >writer; exec {sys.executable} train.py)",
+        "(echo $BASHPID >tee; exec tee log)",
+    )
+    line = line.format(program, tee)
+    launcher = start(executable(), "launch", "slurm", *size, "--", "bash", "-c", line)
+    writer, tee = (int((tmp_path / it).read_text()) for it in ("writer", "tee"))
+    signals.send(tee, signal.SIGSTOP)
+    launcher.send_signal(signal.SIGINT)
+    signals.await_end(writer)
+    time.sleep(1)  # The launcher has time to do harm.
+    signals.send(tee, signal.SIGCONT)
+    assert launcher.communicate(timeout=60)[0].split() == [b"2"]
 
 
 def test_a_program_does_not_outlive_a_signal_to_see_its_input_end(start, tmp_path):

@@ -7,6 +7,7 @@ reached it already, and a witness in the same group shows whether it has.
 import contextlib
 import logging
 import os
+import select
 import signal
 import subprocess
 import time
@@ -102,6 +103,7 @@ def see_out(
     def listeners() -> list[Member]:
         return [member for pid, member in family.items() if pid in hearing or not member.ignores(number)]
 
+    filters = still_fed(set(family), family, listeners())
     # A shell takes no notice of SIGINT until its child ends, so that goes to all at once, as from a terminal.
     if has_reached_group or number == signal.SIGINT:
         group = {pid for pid, member in family.items() if member.group == os.getpgrp()}
@@ -113,7 +115,7 @@ def see_out(
         if is_script and (status := process.poll()) is not None and status >= 0:
             untold &= {pid for pid, member in family.items() if member.program in FILTERS}
         due = {pid for pid in untold & family.keys() if is_due(family[pid], family, untold)}
-        due -= still_fed(due, family, listeners())
+        due -= still_fed(due, family, listeners()) | set(filter(is_behind, due & filters))
         send(due, number)
         untold -= due
         if heard[-1][0] - first_at > ECHO_SECONDS:
@@ -136,6 +138,14 @@ def is_due(member: Member, family: dict[int, Member], untold: set[int]) -> bool:
 def still_fed(pids: set[int], family: dict[int, Member], writers: list[Member]) -> set[int]:
     """Those whose deaths would break the output of a program that is still saving."""
     return {pid for pid in pids if any(map(family[pid].is_filter_of, writers))}
+
+
+def is_behind(pid: int) -> bool:
+    """Whether a filter may have more to pass on. At the end of its input it exits by itself."""
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/fd/0", "rb") as pipe:
+        has_input = bool(select.select([pipe], [], [], 0)[0])
+        return has_input or Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[0] != b"S"
+    return True
 
 
 def family_of(process: subprocess.Popen[bytes], mark: str) -> dict[int, Member]:
