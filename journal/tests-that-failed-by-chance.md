@@ -66,3 +66,14 @@ All the tests together take 3,400 s, so ten processes cannot do better than 340 
 `no_step_is_lost_with_a_whole_zone` once reached `CopyReinstated` in none of its 150 seeds. That probe is rare: 2 hits in those seeds at `bd9afcac`, and 19 in 600. So any change of timing could miss it. The test now runs 450 seeds, which include the first 150.
 
 `test_a_task_killed_during_a_message_longer_than_its_ring_wedges_nobody` found its step done before it had killed the frozen task. Under load its 200 other steps had taken over 3 s, after which the leader has such a task killed itself. A pause of 9 s repeats that. The step may now be done only if the task has been replaced.
+
+## Processes that stall at random
+
+We ran the newest 1,100 cluster, client and launch tests while a tracer held their processes, or single threads, for 20 ms to 2 s, three at a time. Unlike SIGSTOP, that does not disturb the tests' own pauses.
+
+| Test | Cause | Change |
+|---|---|---|
+| Two cases of the launcher's signals | [A bug](bugs/launcher_ends_a_filter_that_is_behind.md) | It is fixed |
+| The generated test on tight tasks, in 2 seeds of 5 | It asked for every second copy at one moment. A machine that is suspected is no standby until it has caught up | It waits for them |
+| Small saves that straggle, in 3 runs of 10 | The first save's delays take 21.5 s of its 25, and every stall was added to those | Its delays end 21.5 s after it began |
+| A long step beside new copies, in 2 runs of 10 | Each suspicion restarts the step too, and those faults add up | If it fails and the leader has logged such a fault, it starts afresh, at most three times |

@@ -115,7 +115,7 @@ def see_out(
         if is_script and (status := process.poll()) is not None and status >= 0:
             untold &= {pid for pid, member in family.items() if member.program in FILTERS}
         due = {pid for pid in untold & family.keys() if is_due(family[pid], family, untold)}
-        due -= still_fed(due, family, listeners()) | set(filter(is_behind, due & filters))
+        due -= still_fed(due, family, listeners()) | {pid for pid in due & filters if is_behind(pid)}
         send(due, number)
         untold -= due
         if heard[-1][0] - first_at > ECHO_SECONDS:
