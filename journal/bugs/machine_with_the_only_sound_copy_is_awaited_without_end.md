@@ -13,6 +13,7 @@
 | Give the shard up | Its steps get `CheckpointError` in place of `Unavailable`, and a machine that returns a moment later can no longer save the model |
 | Go back to an older checkpoint | It undoes a confirmed save, which that machine could have kept |
 
-Only an operator knows that the machine is gone, and has both ways to say so. Each call still ends within the bound.
+Only an operator knows that the machine is gone, and has both ways to say so. Each call still ends within the bound, and its error names both ways. Both were tried on real processes, with the machine killed.
+To end the wait by itself, the leader would have to lose data that can't be replaced. So there is no safe fix.
 
-**Test.** The coordinator's `the_wait_for_such_a_shard_ends` shows it. `a_shard_whose_checkpoint_is_damaged_is_waited_for` holds the model safe meanwhile.
+**Test.** The coordinator's `the_wait_for_such_a_shard_ends` shows it. `a_shard_whose_checkpoint_is_damaged_is_waited_for` holds the model safe meanwhile, and `the_error_says_why_such_a_shard_is_awaited_and_how_to_end_that` checks the error.

@@ -366,8 +366,10 @@ impl AgentProcess {
             }
             match output {
                 AgentOutput::Leader(report) => {
-                    if matches!(report, Report::Backlog(..)) {
-                        self.notice.note_backlog();
+                    if let Report::Backlog(_, backlog) = report
+                        && self.notice.note_backlog(backlog)
+                    {
+                        self.uploads.rescue.send_replace(Some((Instant::now(), backlog.bytes_a_second)));
                     }
                     self.report(report)
                 }

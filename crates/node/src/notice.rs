@@ -22,6 +22,8 @@ pub(super) struct Notice {
     led_at: Option<Instant>,
     /// Whether a task has said that it is sending shards away.
     has_sent_shards: bool,
+    /// Whether one has needed most of the rest of the notice for that.
+    is_tight: bool,
     ready_file: Option<PathBuf>,
     is_ready: bool,
 }
@@ -46,6 +48,7 @@ impl Notice {
             reminded_at: None,
             led_at: None,
             has_sent_shards: false,
+            is_tight: false,
             ready_file,
             is_ready: false,
         })
@@ -79,9 +82,12 @@ impl Notice {
         })
     }
 
-    /// A task has said that it is sending shards away.
-    pub fn note_backlog(&mut self) {
+    /// A task has said that it is sending shards away. Says whether readers must leave the link to them.
+    pub fn note_backlog(&mut self, Backlog { unsent_bytes, bytes_a_second, time_left }: Backlog) -> bool {
+        let sendable = bytes_a_second as f64 * time_left.as_secs_f64();
         self.has_sent_shards = true;
+        self.is_tight |= unsent_bytes as f64 > Backlog::TIGHT_SHARE * sendable;
+        self.is_tight
     }
 
     /// Whether the agent must stop without the leader's word.

@@ -61,6 +61,8 @@ struct Share {
 
 pub(super) struct UploadServer {
     pub consignments: Consignments,
+    /// See [`DepotServer::rescue`].
+    pub rescue: watch::Sender<Option<(Instant, u64)>>,
     port: u16,
     runtime: Handle,
     grants: watch::Sender<Grants>,
@@ -91,8 +93,13 @@ impl UploadServer {
             .enable_all()
             .build()?;
         let reports = watch::Sender::new(None);
-        let consignments = Consignments::default();
-        let depot = DepotServer { depot, consignments: consignments.clone(), reports: reports.subscribe() };
+        let (consignments, rescue) = (Consignments::default(), watch::Sender::new(None));
+        let depot = DepotServer {
+            depot,
+            consignments: consignments.clone(),
+            reports: reports.subscribe(),
+            rescue: rescue.subscribe(),
+        };
         runtime.spawn(depot.clone().keep_ticking());
         let mut listener = runtime
             .block_on(Listener::bind(&address.to_string(), security, true))
@@ -116,6 +123,7 @@ impl UploadServer {
         std::thread::Builder::new().name("uploads".into()).spawn(move || runtime.block_on(accept))?;
         Ok(Self {
             consignments,
+            rescue,
             port,
             runtime: handle,
             grants,

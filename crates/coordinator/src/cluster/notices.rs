@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use stepwise_protocol::control::Backlog;
 
-/// Steps are held back once a machine needs more than this share of the rest of its notice to send its shards away.
-const TIGHT_SHARE: f64 = 0.7;
-/// They are also held back if their writes have undone this share of what it has sent, since the pause will then never be shorter.
+/// Steps are held back if their writes have undone this share of what a machine has sent, since the pause will then never be shorter.
 const UNDONE_SHARE: f64 = 0.7;
 /// That is judged once it has been sending for this long.
 const JUDGED_AFTER: Duration = Duration::from_secs(2);
@@ -23,6 +21,8 @@ pub(crate) struct Notice {
     /// When the last task to begin sending did so, and what all had yet to send then.
     began: (Duration, f64),
     is_tight: bool,
+    /// Whether the rest of the notice is too short to send all that there was at first.
+    is_committed: bool,
     /// The first and the last of the reports by which the shards will be late, unless one since has said otherwise.
     late: Option<(Duration, Duration)>,
 }
@@ -44,7 +44,8 @@ impl Notice {
         let (sendable, passed) = (rate * backlog.time_left.as_secs_f64(), now - self.began.0);
         let (sent, gained) = (rate * passed.as_secs_f64(), self.began.1 - unsent);
         self.is_tight |= passed >= JUDGED_AFTER && sent - gained > UNDONE_SHARE * sent;
-        self.is_tight |= !is_first && unsent > TIGHT_SHARE * sendable;
+        self.is_tight |= !is_first && unsent > Backlog::TIGHT_SHARE * sendable;
+        self.is_committed = !is_first && self.began.1 > sendable;
         self.late = (unsent > sendable).then(|| (self.late.map_or(now, |(first, _)| first), now));
     }
 
@@ -56,6 +57,11 @@ impl Notice {
     /// Whether steps must neither use its link nor change its rows any more. That lasts, since one step can change them all.
     pub fn is_tight(&self) -> bool {
         self.is_tight
+    }
+
+    /// Whether its shards would not arrive in time if they set out again.
+    pub fn is_committed(&self) -> bool {
+        self.is_committed
     }
 
     /// Whether its shards will not arrive in time even so.

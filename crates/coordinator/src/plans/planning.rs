@@ -10,10 +10,10 @@ use stepwise_ledger::change::Edit;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::{Forecast, MemoryLimit, Plan, Task};
 use stepwise_program::{Homes, TaskId};
-use stepwise_protocol::Generation;
 use stepwise_protocol::client::Error;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::limits::Limit;
+use stepwise_protocol::{Generation, ShardId};
 
 use super::Plans;
 use super::compiled::Compiled;
@@ -29,7 +29,7 @@ use crate::planner::Fingerprint;
 use crate::planner::job::{CancelOnDrop, PlanJob, Unplanned};
 use crate::planner::plan_limits::PlanLimits;
 use crate::planner::search::Search;
-use crate::shards::Shards;
+use crate::shards::{Shards, reach_holder};
 use crate::sharing::budget::Budget;
 use crate::wait::Wait;
 
@@ -455,7 +455,7 @@ impl Plans {
         let (metadata, variables) = (cx.metadata(self.id), compiled.step.graph.variables());
         let found: Vec<_> = variables.iter().map(|variable| metadata.variable(&variable.name)).collect();
         Wait::gravest(variables.iter().zip(&found).enumerate().map(|(at, (variable, found))| {
-            let Some((_, entry)) = found else { return Ok(()) };
+            let Some((id, entry)) = *found else { return Ok(()) };
             let existing = &entry.declaration.variable;
             if !variable.same_declaration(existing) {
                 return Err(Wait::Hopeless(Error::Graph(variable.redeclared(existing))));
@@ -463,7 +463,9 @@ impl Plans {
             let needed = entry
                 .holdings()
                 .filter(|&(shard, _)| compiled.subset(at).is_none_or(|it| it.contains(shard)));
-            Wait::gravest(needed.map(|(shard, task)| cx.reach(entry.name(), shard, task)))
+            Wait::gravest(
+                needed.map(|(index, task)| reach_holder(cx, self.id, ShardId { variable: id, index }, task)),
+            )
         }))?;
         Ok(found
             .into_iter()

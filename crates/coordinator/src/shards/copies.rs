@@ -333,6 +333,8 @@ impl Shards {
         let destination =
             destination.filter(|task| holders.contains(task) || !is_rescued(cx, entry, holders));
         if self.streams.has(shard)
+            // Either may outlast the other.
+            || holders.iter().all(|task| cx.members.notice(task.machine).is_some())
             || !holders.iter().all(|&task| self.is_sound(cx, shard, task))
             || destination.is_some_and(|task| !holders.contains(&task))
         {
@@ -344,7 +346,7 @@ impl Shards {
             kept.sort_by_key(|&task| {
                 let site = (layout.site)(task);
                 (
-                    site.is_draining,
+                    (site.has_notice, site.is_draining),
                     site.is_exposed || task != holders[0] && !cx.health.may_be_home(task.machine),
                 )
             });
@@ -387,10 +389,11 @@ fn has_draining_holder(cx: &Context, entry: &Entry, shard: u32) -> bool {
     entry.holders(shard).any(|task| cx.is_draining(task.machine))
 }
 
-/// Whether a shard's home is on a machine that has been given notice, and it has all its copies on machines that stay.
+/// Whether a shard's home is on a machine that has been given notice, and it has all its copies on machines that have not.
 pub(super) fn is_rescued(cx: &Context, entry: &Entry, holders: &[TaskId]) -> bool {
     cx.members.notice(holders[0].machine).is_some()
-        && holders.iter().filter(|task| !cx.is_draining(task.machine)).count() >= entry.copies as usize
+        && holders.iter().filter(|task| cx.members.notice(task.machine).is_none()).count()
+            >= entry.copies as usize
 }
 
 /// Whether a machine's shards should move to others.

@@ -71,7 +71,14 @@ impl Shards {
                 && stream.is_sending()
                 && slow_links.contains(&stream.machines())
                 && !self.moves.is_asked(shard, stream.to);
-            if cx.is_draining(stream.to.machine) && (!is_doomed || has_choice()) {
+            // A doomed shard can move on from a machine that is leaving, and has only this chance to leave its own.
+            let is_to_leaver = match notice_of(cx, stream) {
+                Some(notice) => {
+                    cx.members.notice(stream.to.machine).is_some() && !notice.is_committed() && has_choice()
+                }
+                None => cx.is_draining(stream.to.machine),
+            };
+            if is_to_leaver {
                 futile.push((shard, stream.to, false));
             } else if is_late && has_choice() {
                 late.push((shard, from, stream.to));

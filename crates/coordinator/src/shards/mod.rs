@@ -41,7 +41,7 @@ use self::heat::Heat;
 pub use self::loads::AbsentShard;
 use self::moves::Moves;
 use self::reconciler::Reconciler;
-pub use self::rehoming::{HomeFinder, Rehoming, awaited_machines};
+pub use self::rehoming::{HomeFinder, Rehoming, awaited_machines, reach_holder};
 pub use self::reshard::ReshardStage;
 use self::reshard::Successors;
 use self::states::CopyStates;

@@ -126,8 +126,7 @@ impl Shards {
             }
             let asked = self.moves.destinations.get(&shard).or(self.moves.standbys.get(&shard)).copied();
             // Rule: a rescue that has set out is finished before any move, which then starts from the new home.
-            let is_in_rescue =
-                self.streams.unfinished.contains_key(&shard) || is_rescued(cx, entry, &holders);
+            let is_in_rescue = self.streams.unfinished.contains_key(&shard);
             let destination = asked.filter(|task| !holders.contains(task) && !is_in_rescue);
             // A doomed shard has no time to find out whether the machine that has just failed it is well again.
             let lagging = self.copies.lagging.found(cx, state, shard).filter(|copy| {
@@ -140,7 +139,12 @@ impl Shards {
             }
             self.streams.note_danger(shard, danger.unwrap_or(Danger::Slight));
             let is_content = danger.is_none() && destination.is_none();
-            if is_content || self.streams.has(shard) || !self.is_sound(cx, shard, holders[0]) {
+            let is_handing_over = is_rescued(cx, entry, &holders);
+            if is_content
+                || is_handing_over
+                || self.streams.has(shard)
+                || !self.is_sound(cx, shard, holders[0])
+            {
                 continue;
             }
             let is_suspected =

@@ -88,6 +88,33 @@ fn a_shard_goes_elsewhere_if_its_destination_is_given_notice_too() {
 }
 
 #[test]
+fn a_shard_arrives_and_then_moves_on_if_its_destination_is_drained_or_has_a_late_notice() {
+    for has_notice in [false, true] {
+        let (mut world, mut client) = trained(3, 1);
+        let chosen = set_out(&mut world);
+        let other = OTHER + THIRD - chosen;
+        world.agents[other].passes = Some(Vec::new());
+        if has_notice {
+            need(&mut world, 0.9, seconds(6));
+            world.report(chosen, Report::Leaving);
+        } else {
+            world.call(&mut client, Request::Drain(format!("machine-{chosen}"), true)).unwrap();
+        }
+        world.pass(seconds(2));
+        assert!(!is_receiving(&world, other));
+        world.release_passes(chosen);
+        world.pass(seconds(2));
+        assert!(holds(&world, chosen) && (has_notice || world.agents[PARAMETER].is_released));
+        world.disconnect(PARAMETER);
+        world.pass(seconds(2));
+        world.release_passes(other);
+        world.pass(seconds(2));
+        assert!(holds(&world, other) && !holds(&world, chosen));
+        assert_eq!(world.run(&mut client, "b"), Ok(2));
+    }
+}
+
+#[test]
 fn a_shard_goes_elsewhere_if_it_would_arrive_too_late_and_not_otherwise() {
     let (mut world, _) = trained(3, 1);
     set_out(&mut world);

@@ -133,4 +133,6 @@ pub struct Backlog {
 impl Backlog {
     /// How often a task that has been given notice tells the leader what it has yet to send.
     pub const EVERY: Duration = Duration::from_millis(500);
+    /// Steps and readers give way once a machine needs more than this share of the rest of its notice to send its shards away.
+    pub const TIGHT_SHARE: f64 = 0.7;
 }

@@ -116,9 +116,10 @@ impl<'s, F: Fn(TaskId) -> Site<'s>> Layout<'_, F> {
         let choices = (1..=self.copies).flat_map(|count| subsets(self.holders, count));
         let rank = |kept: &Vec<TaskId>| {
             let Flaws { missing, draining, is_in_one_zone, .. } = self.flaws(kept);
+            let on_notice = kept.iter().filter(|&&task| (self.site)(task).has_notice).count();
             (
                 home.is_some_and(|home| !kept.contains(&home)),
-                (missing, draining, is_in_one_zone),
+                (missing, draining, on_notice, is_in_one_zone),
                 standby.is_some_and(|standby| !kept.contains(&standby)),
                 self.flaws(kept),
                 kept.contains(&self.holders[0]) != home.is_none_or(|home| home == self.holders[0]),

@@ -65,6 +65,18 @@ fn a_shard_whose_checkpoint_is_damaged_is_waited_for() {
 }
 
 #[test]
+fn the_error_says_why_such_a_shard_is_awaited_and_how_to_end_that() {
+    for is_damaged in [true, false] {
+        let (mut world, mut client) = busy();
+        world.store.retain(|path, _| !is_damaged || !path.contains("/parts/"));
+        world.call(&mut client, Request::Scrub).unwrap();
+        world.disconnect(PARAMETER);
+        let Err(Error::Unavailable(why)) = world.run(&mut client, "c") else { panic!() };
+        assert_eq!(why.contains("start an agent under its name"), is_damaged, "{why}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: machine_with_the_only_sound_copy_is_awaited_without_end")]
 fn the_wait_for_such_a_shard_ends() {
     let (mut world, mut client) = busy();

@@ -1,0 +1,14 @@
+# An export takes the link from a rescue
+
+**Found by** the test pass on the operator's tools.
+
+**How it showed.** A shard needed 15 s of its machine's 25. An export had begun just before the notice. The two shared the link, the notice ran out, and steps were lost.
+
+**Cause.** Steps and other copies give way to a rescue that is short of time. Large reads go straight from the agent to the client, and gave way to nothing.
+
+**Fix.** Once its shards need over 70% of the rest of the notice, an agent serves each reader's connection 32 times slower than they go. No pause is over a second, so clients keep their connections. The shard then arrived after 19 s, and the export ended without an error.
+To hold new reads back in the leader would not do: a session has up to 32 MB of them waiting at the agent already.
+
+**Test.** `a_reader_gives_way_to_shards_that_are_short_of_time`, in the node's `depot_server.rs`.
+
+**Cost.** Large reads and fetches from that machine nearly stop until its shards have left. Reads that the leader forwards are not slowed.
