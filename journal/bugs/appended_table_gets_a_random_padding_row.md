@@ -6,6 +6,6 @@
 
 **Cause.** An array gave only its mean and deviation.
 
-**Fix.** If the array has one row of zeroes, that stays zero.
+**Fix.** If the array has one row of zeroes, that stays zero. A tester's table had a second such row, so a module's `padding_idx` now names it too.
 
-**Test.** `tests/cluster/test_appended_arrays.py`.
+**Test.** `tests/cluster/test_appended_arrays.py`, `tests/torch_programs/test_padding_keys.py` and `tests/with_torch/test_later_calls.py`.

@@ -202,6 +202,17 @@ def test_a_tied_weight_is_not_started_afresh_under_another_name():
             call("ba")
 
 
+def test_an_appended_table_keeps_its_padding_row_beside_another_of_zeroes():
+    vectors = torch.randn(9, 3).index_fill(0, torch.tensor([2, 8]), 0)
+    module = nn.Embedding.from_pretrained(vectors, freeze=False, padding_idx=8)
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        monday.write(sw.Graph().variable("weight", (5, 3)), 1), monday.save()
+        model = sw.torch.load(
+            module, torch.arange(4), sw.Graph(), init=sw.init.warm("monday", moved={"*": "append"})
+        )
+        assert tuesday.read(model.variables["weight"]).any(axis=1).tolist() == [True] * 8 + [False]
+
+
 class Masked(nn.Linear):
     def __init__(self, device="cpu"):
         super().__init__(4, 1, device=device)

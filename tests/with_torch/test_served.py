@@ -48,6 +48,11 @@ def test_tables_by_key_predict_as_they_did_in_training(source):
             np.testing.assert_allclose(server(asked).detach(), predict.run({"ids": asked}).value, atol=1e-5)
 
 
+def test_a_module_that_serves_by_key_is_not_loaded_again():
+    with pytest.raises(sw.torch.UnsupportedModel, match="only for serving"):
+        night(sw.serial(), night(sw.serial(), Tables()))
+
+
 def test_weights_that_do_not_fit_change_nothing():
     model, session, _ = trained("", [[1, 3, 4]])
     weights, module = model.state_dict(session), Tables(width=4)

@@ -222,7 +222,7 @@ class WarmStarts:
             and "Repeat" not in fit
             and state.name in self._arrays.keys() - self.attached.keys()
         ):
-            own = distribution_of(state.name, self._arrays[state.name])
+            fit, own = _following_with_array(state, fit, self._arrays[state.name])
         return _Plan(start, source, fit, own)
 
     def _fit(self, variable: Variable, start: Import) -> Any:
@@ -245,3 +245,19 @@ class WarmStarts:
                 f"rows, and its columns are hashed to {sorted(it.buckets for it in columns)}",
             )
         return {"Repeat": {"reserved": max((it.reserve for it in columns), default=start.reserved)}}
+
+
+def _following_with_array(state: Variable, fit: Any, array: Any) -> tuple[Any, Any]:
+    """The fit and the rest of state that starts as an array. Nothing gives more of one of varied integers."""
+    rest = distribution_of(state.name, array)
+    if state.dtype.kind not in "bi" or not isinstance(rest, Initializer):
+        return fit, rest
+    if "Moved" not in fit:
+        return "Exact", 0
+    filled = sum(it["to"]["end"] - it["to"]["start"] for it in fit["Moved"]["runs"])
+    if filled < state.shape[fit["Moved"]["axis"]]:
+        raise graph_error(
+            f"variable {state.name!r}",
+            "its array cannot give its new elements: give it an init of its own, or a number",
+        )
+    return fit, 0

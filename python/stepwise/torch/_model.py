@@ -17,7 +17,7 @@ from stepwise._graph import dtypes
 from stepwise._graph.lock import building
 from stepwise._graph.origin import graph_error
 from stepwise.torch import _keyed, _namesakes
-from stepwise.torch._padding import OldPadding, draws_as_before
+from stepwise.torch._padding import OldPadding, draws_as_before, keeping_padding
 from stepwise.torch._program import UnsupportedModel
 from stepwise.torch._stale_buffers import refuse_stale
 from stepwise.torch._translate.calls import Calls
@@ -276,6 +276,7 @@ class Model:
             default = defaults.get(name)
             if isinstance(init, sw.init.Warm):
                 first = init(name, default, *names, *(prefix + it for it in names))
+                first = keeping_padding(first, default, _keyed.paddings_of(self._module, names))
             elif callable(init):
                 first = init(name, default)
             else:

@@ -8,6 +8,7 @@ from __future__ import annotations
 import contextvars
 import dataclasses
 import json
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -84,6 +85,15 @@ class OldPadding:
         variable = sw.Graph().variable(name, shape, self._table.dtype, self._old_init)
         with sw.serial("an old padding row") as session:
             return float(session.read(variable, [self._row]).flat[0])
+
+
+def keeping_padding(first: Any, own: Any, paddings: Iterable[int | None]) -> Any:
+    """The `first` value, with a padding row of zeroes if it appends rows like those of the array `own`."""
+    rest = first.rest if isinstance(first, sw.init.Import) else None
+    if isinstance(rest, sw.init.Initializer) and rest.is_measured:
+        for row in (it for it in paddings if it is not None and not own[it].any()):
+            return dataclasses.replace(first, rest=dataclasses.replace(rest, zero_row=row % len(own)))
+    return first
 
 
 def draws_as_before(table: sw.Variable, given: Any, own: Any) -> bool:

@@ -93,4 +93,10 @@ def load_weights(module: M, weights: Mapping[str, Any], *, prefix: str = "") -> 
 def entries_for(names: Sequence[str], weights: Mapping[str, Any]) -> tuple[Any, np.ndarray | None]:
     """A weight's value and a copy of its keys, if any. Each may be under any of the names that are tied."""
     value = next((weights[it] for it in names if it in weights), None)
-    return value, next((np.asarray(weights[it + KEYS]).copy() for it in names if it + KEYS in weights), None)
+    # A name may have been another table's before it was tied, and its keys are then for those rows.
+    keyed = (it for it in names if it + KEYS in weights and _are_same(weights.get(it, value), value))
+    return value, next((np.asarray(weights[it + KEYS]).copy() for it in keyed), None)
+
+
+def _are_same(a: Any, b: Any) -> bool:
+    return a is b or (a.shape == b.shape and bool(((a == b) | (a != a)).all()))

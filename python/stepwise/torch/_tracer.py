@@ -28,6 +28,7 @@ from stepwise.torch._capture.patches import uncollected
 from stepwise.torch._capture.script import script_state
 from stepwise.torch._capture.state import in_mode
 from stepwise.torch._formulas import carriers_of_integers, formulas
+from stepwise.torch._keyed_weight import KeyedWeight
 from stepwise.torch._program import Program, UnsupportedModel
 from stepwise.torch._translate.calls import conformed, unrounded
 from stepwise.torch._translate.rules import Context
@@ -48,6 +49,10 @@ class Tracer:
         """`given` names the weights that will not start as the module has them."""
         if problems := script_state(module) + fused_optimizers(module):
             raise UnsupportedModel(problems)
+        if any(isinstance(it, KeyedWeight) for it in module.parameters()):
+            raise UnsupportedModel(
+                ["load_weights has given it a table by key, which is only for serving: make another"]
+            )
         self._module, self.weights = module, weights_of(module)
         self._exports: list[tuple[Any, list[Spec], Exported]] = []
         self._checked: dict[tuple[Any, ...], Program] = {}
