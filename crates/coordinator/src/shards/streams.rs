@@ -3,7 +3,7 @@
 //! Each pass of a stream sends the rows that changed during the one before, so passes get shorter. Once they are
 //! short, no more steps are launched, a last pass makes the copies exact, and the log makes them standbys. A
 //! workspace's streams finish together, so that there is one pause and one new plan. But those of the most endangered shards wait only
-//! briefly for the rest, which then go on and finish later.
+//! briefly for the rest, which then go on and finish later. Nor does a missing copy wait long for another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +21,8 @@ use crate::context::Context;
 const SHORT_ROUND: Duration = Duration::from_millis(200);
 /// How long a round waits for the passes of shards that are in less danger than some other.
 const SAFER_AWAITED: Duration = Duration::from_millis(500);
+/// How long a missing copy that is ready waits for the passes of others.
+const EQUALS_AWAITED: Duration = Duration::from_secs(10);
 /// How long running writers are left to commit before the last pass. One that takes longer may never end.
 const LONGEST_SETTLING: Duration = Duration::from_secs(5);
 /// The same, while a shard's every copy is on a machine that has been given notice.
@@ -67,6 +69,8 @@ pub(super) struct Stream {
     first_pass_time: Option<Duration>,
     /// Whether it has kept up with the rounds. Only such streams are sealed.
     is_in_round: bool,
+    /// Whether its present pass has kept a missing copy waiting for too long.
+    is_late: bool,
     pass: Option<ChoreId>,
     /// When its latest pass began, and when one last ended.
     pass_times: (Duration, Duration),
@@ -145,10 +149,23 @@ impl Streams {
         self.open.iter().filter(|(_, stream)| stream.is_in_round).map(|(&shard, stream)| (shard, stream))
     }
 
-    /// The streams of the shards that are in the most danger.
+    /// The streams of the shards that are in the most danger, without those that are late if there are others.
     fn foremost(&self) -> impl Iterator<Item = &Stream> {
-        let worst = self.open.values().map(|stream| stream.danger).min();
-        self.open.values().filter(move |stream| Some(stream.danger) == worst)
+        let rank = |stream: &Stream| (stream.danger, stream.is_late);
+        let first = self.open.values().map(rank).min();
+        self.open.values().filter(move |stream| Some(rank(stream)) == first)
+    }
+
+    /// Rule: one slow link keeps no other shard short of a copy.
+    fn note_late_passes(&mut self, now: Duration) {
+        let is_kept_waiting = |it: &Stream| {
+            it.danger == Danger::Short && !it.is_sending() && now - it.pass_times.1 >= EQUALS_AWAITED
+        };
+        if self.open.values().any(is_kept_waiting) {
+            self.open
+                .values_mut()
+                .for_each(|stream| stream.is_late = stream.is_sending() && stream.danger == Danger::Short);
+        }
     }
 
     fn is_round_over(&self, now: Duration) -> bool {
@@ -209,6 +226,7 @@ impl Streams {
     pub fn pass_ended(&mut self, chore: ChoreId, failure: Option<ChoreError>, now: Duration) {
         if let Some(stream) = self.open.values_mut().find(|stream| stream.pass == Some(chore)) {
             (stream.pass, stream.failure, stream.pass_times.1) = (None, failure, now);
+            stream.is_late = false;
             stream.first_pass_time.get_or_insert(now - stream.opened_at);
         }
     }
@@ -291,6 +309,7 @@ impl Shards {
                 trial_bytes,
                 first_pass_time: None,
                 is_in_round: true,
+                is_late: false,
                 pass: None,
                 pass_times: (cx.now, cx.now),
                 failure: None,
@@ -307,6 +326,9 @@ impl Shards {
             return None;
         }
         self.drop_failed_streams(cx);
+        if matches!(self.streams.phase, Phase::Copying(..)) {
+            self.streams.note_late_passes(cx.now);
+        }
         if !self.streams.is_round_over(cx.now) {
             return None;
         }

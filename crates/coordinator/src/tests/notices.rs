@@ -321,6 +321,26 @@ fn a_drain_leaves_a_destination_only_if_another_shows_it_to_be_slow() {
 }
 
 #[test]
+fn a_missing_copy_does_not_wait_long_for_a_slow_one() {
+    let (mut world, mut client) = trained(2, 2);
+    add_machine(&mut world);
+    world.agents[THIRD].passes = Some(Vec::new());
+    world.disconnect(OTHER);
+    for _ in 0..40 {
+        let passes = world.agents[THIRD].passes.as_mut().unwrap();
+        let quick = Vec::from_iter(passes.extract_if(.., |order| order.shard.index > 0));
+        quick.into_iter().for_each(|order| world.chore(THIRD, order));
+        world.pass(seconds(1) / 2);
+    }
+    let copies = |world: &World| Vec::from_iter(world.ledger.copies().map(|it| it.holders.len()));
+    assert_eq!(copies(&world), [1, 2]);
+    assert_eq!(world.run(&mut client, "b"), Ok(2));
+    world.release_passes(THIRD);
+    world.pass(seconds(2));
+    assert_eq!(copies(&world), [2, 2]);
+}
+
+#[test]
 fn steps_go_on_during_a_notice_unless_the_shards_need_most_of_it() {
     let (mut world, mut client) = trained(3, 1);
     let chosen = set_out(&mut world);
