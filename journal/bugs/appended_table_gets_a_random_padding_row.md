@@ -6,6 +6,6 @@
 
 **Cause.** An array gave only its mean and deviation.
 
-**Fix.** If the array has one row of zeroes, that stays zero. A tester's table had a second such row, so a module's `padding_idx` now names it too.
+**Fix.** If the array has one row of zeroes, that stays zero. [A module's `padding_idx` names it too](appended_table_with_another_zero_row_gets_a_random_padding_row.md).
 
 **Test.** `tests/cluster/test_appended_arrays.py`, `tests/torch_programs/test_padding_keys.py` and `tests/with_torch/test_later_calls.py`.

@@ -89,3 +89,14 @@ def test_a_body_trains_before_its_new_head_is_declared(nights):
     nights[0].write(sw.Graph().variable("w", ()), 1)
     nights[0].save()
     assert not error_of(train)
+
+
+def test_a_metric_begins_afresh_though_it_is_named_after_a_variable(nights):
+    def count(session, init=None):
+        weight = (g := sw.Graph(init=init)).variable("ctr", ())
+        auc = sw.metrics.StreamingAUC(g, "ctr/auc", 16)
+        session.compile(weight, auc.update([0, 1], [0.2, 0.7])).run()
+        session.save()
+        return session.read(auc.counts).sum()
+
+    assert count(nights[0]) == count(nights[1], sw.init.warm("monday")) == 2

@@ -37,7 +37,10 @@ if TYPE_CHECKING:
 
 
 _AFRESH = "To change it, begin again with a new sw.Graph()"
-IN_WORKSPACE = "the workspace has it already. To start afresh, use session.drop(name) or another workspace"
+IN_WORKSPACE = (
+    "the workspace has it already. To start afresh, use another workspace, or session.drop(name) for it and "
+    "for its state, which is named NAME/..."
+)
 
 
 class Implied(ABC):

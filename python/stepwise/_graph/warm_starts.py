@@ -170,7 +170,8 @@ class WarmStarts:
 
     def _plan(self, name: str, fits: bool = True) -> _Plan | None:
         variable, start = self._graph.variables[name], self._imports.get(name)
-        if start is None and name in self._bookkeeping and name not in self.unsteady:
+        is_afresh = name in self.unsteady or name in self._graph._tallies
+        if start is None and name in self._bookkeeping and not is_afresh:
             if (leader := self._leader(name)) is not None:
                 return self._following(variable, leader)
             if self._default is not None and not self._counts_one_run(name):
@@ -183,11 +184,11 @@ class WarmStarts:
         return _Plan(start, start.source(name), self._fit(variable, start) if fits else None, rest)
 
     def _counts_one_run(self, name: str) -> bool:
-        """A dataset's position and a metric's counts are no part of a model."""
+        """A dataset's position is no part of a model."""
         graph = self._graph
         is_of_dataset = any(name.startswith(f"{data.name}/") for data in graph._datasets)
         is_of_dataset = is_of_dataset and graph.variables[name]._role == "State"
-        return is_of_dataset or name in graph._side_effects or name in graph._tallies
+        return is_of_dataset or name in graph._side_effects
 
     def _leader(self, name: str) -> Variable | None:
         """The variable `NAME`, for one that is called `NAME/...`."""

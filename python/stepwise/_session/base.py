@@ -459,6 +459,9 @@ class Session(Backend):
     def drop(self, variable: Variable | str) -> None:
         """Removes a variable from the workspace, after the session's earlier steps.
 
+        Its optimizer state and pending gradients, `NAME/...`, are variables of their own. Drop those too, or
+        a later variable of its name gets them.
+
         A rollback that undoes one of those steps undoes the drop too, as `Loss.undone_drops` explains.
         """
         running.check_change(self, name := name_of(variable), "dropped")

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from stepwise import _core
-from stepwise._graph.graph import warn_of_unused_initializers
+from stepwise._graph.graph import IN_WORKSPACE, warn_of_unused_initializers
 from stepwise._graph.lock import exclusive
 from stepwise._graph.tables import KEYS
 from stepwise._graph.tensor import Tensor
@@ -108,8 +108,7 @@ class Variant:
         unused = [it for it in answer.unused_initializers if not self._expects(session, it)]
         self.unchecked = None
         if unused:
-            advice = "To start afresh, use session.drop(name) or another workspace"
-            warn_of_unused_initializers(unused, f"the workspace has it already. {advice}")
+            warn_of_unused_initializers(unused, IN_WORKSPACE)
 
     def unless(self, session: Session) -> list[str]:
         """The keys that rule it out, which are the next claims on the datasets that it moves."""
