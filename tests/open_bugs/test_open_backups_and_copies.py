@@ -53,3 +53,15 @@ def test_a_workspace_that_a_put_back_erased_can_be_copied_in_after_a_start(tmp_p
     except subprocess.CalledProcessError as error:
         assert b"has or has had" in error.stderr
         expect_fixed(False, error.stderr)
+
+
+@known_issue("backup_without_its_allowances_passes_the_check")
+def test_a_backup_that_lacks_its_allowances_is_not_whole(tmp_path):
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("w") as session:
+        stepwise("allow", "--each-user", "--memory=6000", "--connect", cluster.address)
+        save(session, 1)
+    stepwise("store", "check", tmp_path)
+    (allowances,) = tmp_path.glob("manifests/allowances")
+    shutil.rmtree(allowances)
+    check = subprocess.run([executable(), "store", "check", tmp_path], capture_output=True)
+    expect_fixed(check.returncode, check.stdout)
