@@ -1,5 +1,6 @@
 """The values that a step replaces count against its task, and go to disk if nothing else makes room."""
 
+import functools
 import re
 import signal
 from collections import Counter
@@ -9,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import signals
+from waiting import eventually
 
 import stepwise as sw
 
@@ -51,6 +53,12 @@ def test_steps_that_each_fit_go_on_beside_their_users_other_workspaces():
             assert all(pool.map(train, steps))
 
 
+def variables_if_whole(session):
+    """A machine that stalls for half a second is no standby until it has caught up."""
+    variables = session.variables()
+    return all(all(it.standbys) for it in variables) and variables
+
+
 def test_a_dense_step_that_only_just_fits_goes_on_when_a_machine_is_lost():
     g, feeds = sw.Graph(copies=2), {"x": np.ones((8, 1024), "float32"), "ids": np.arange(512)}
     x = g.input("x", (8, 1024))
@@ -63,7 +71,8 @@ def test_a_dense_step_that_only_just_fits_goes_on_when_a_machine_is_lost():
             step = cluster.session().compile(loss, sw.optim.SGD(0.01).minimize(loss))
             sw.fit(step, lambda _: feeds, steps=10, final_save=False)
             # The fullest task is to become the home of as many layers as it can.
-            pairs = Counter((it.homes[0], it.standbys[0][0]) for it in step.session.variables())
+            variables = eventually(functools.partial(variables_if_whole, step.session))
+            pairs = Counter((it.homes[0], it.standbys[0][0]) for it in variables)
             [(fullest, _)] = Counter(task for pair in pairs.elements() for task in pair).most_common(1)
             machine = max(cluster.nodes("parameter"), key=lambda it: pairs[it.name, fullest]).machine
             signals.send(next(it.pid for it in cluster.nodes("agent") if it.name == machine), signal.SIGKILL)

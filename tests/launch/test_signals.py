@@ -148,6 +148,19 @@ def test_a_filter_that_is_behind_passes_on_the_programs_last_words(start, tmp_pa
     assert launcher.communicate(timeout=60)[0].split() == [b"2"]
 
 
+def test_a_signal_to_the_group_is_not_repeated_because_its_witness_is_slow_to_die(start, tmp_path):
+    (tmp_path / "train.py").write_text(COUNTS_SIGNALS)
+    size = "--parameter-tasks=1", "--compute-tasks=1"
+    launcher = start(executable(), "launch", "slurm", *size, "--", sys.executable, "train.py")
+    children = Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text().split()
+    (witness,) = (int(it) for it in children if Path(f"/proc/{it}/comm").read_text() == "cat\n")
+    signals.send(witness, signal.SIGSTOP)
+    os.killpg(launcher.pid, signal.SIGINT)
+    time.sleep(1.5)  # The launcher has time to do harm.
+    signals.send(witness, signal.SIGCONT)
+    assert launcher.communicate(timeout=60)[0].split() == [b"2"]
+
+
 def test_a_program_does_not_outlive_a_signal_to_see_its_input_end(start, tmp_path):
     feeder = "trap 'sleep 2; exit' TERM; while echo; do sleep 0.1; done"
     reader = "import sys; input(); print(flush=True); sys.stdin.read(); open('finished', 'w')"

@@ -75,7 +75,9 @@ def run(command: list[str], environment: dict[str, str]) -> int:
             logging.warning("waiting for the command to end. Interrupt again to kill it")
             with contextlib.suppress(subprocess.TimeoutExpired):
                 witness.wait(ECHO_SECONDS)
-            see_out(process, mark, heard, before, has_reached_group=witness.returncode is not None)
+            # However late it runs, a signal that has reached it ends it before the end of its input can.
+            witness.communicate()
+            see_out(process, mark, heard, before, has_reached_group=witness.returncode != 0)
         return process.wait()
 
 
