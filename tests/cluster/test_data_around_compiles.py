@@ -152,3 +152,22 @@ def test_but_a_trained_weight_that_scoring_sets_back_is_refused(tmp_path, is_com
         tuesday.compile(data._graph.variables["times"].sum())
         with pytest.raises(sw.InvalidRequest, match=r"less of 1\.parquet"):
             train(tuesday, update, data)
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+@pytest.mark.parametrize(("first", "own", "other"), [(None, "integer", "text"), ("text", "text", "integer")])
+def test_ids_cannot_overrule_the_form_that_a_model_was_trained_with(tmp_path, is_warm, first, own, other):
+    def night(session, day, ids, name="logs"):
+        write(file := tmp_path / f"{day}.parquet", {"user": [42], "day": [day]})
+        g = sw.Graph(init=sw.init.warm("monday") if is_warm and day else None)
+        data = sw.data.parquet(g, name, file, {"user": sw.data.hashed(999, ids=ids)}, 1)
+        sw.fit(session.compile(updates=g.variable("seen", 999).scatter_add(data.batch()["user"], 1)), data)
+        return sorted(session.read("seen"))[-2:]
+
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        night(monday, 0, first)
+        session = tuesday if is_warm else monday
+        with pytest.raises(sw.InvalidRequest, match=f"Pass ids='{own}'"):
+            night(session, 1, other)
+        assert night(session, 1, own) == [0, 2]
+        assert night(session, 2, other, "on purpose") == [1, 2]

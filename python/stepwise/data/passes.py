@@ -95,6 +95,7 @@ class _Past:
         self.entries = [Entry.of(wanted.survey.folder, file, Status.FIRST) for file in self.files]
         ledger = None if state is None else Ledger.decode(state.pages)
         self.ledger = ledger if ledger and state and ledger[:2] == state.last[:2] else None
+        self._is_used = state is not None and not state.is_new()
         has_read = state is not None and (bool(state.position) or is_old(state.last))
         self.is_partial = self.ledger.is_partial if self.ledger else has_read
         """Whether other files than the known ones may have been read."""
@@ -333,7 +334,8 @@ class _Past:
         """Those of the ledger, with those of the wanted columns."""
         meanings = dict(self.ledger.meanings) if self.ledger else {}
         for (source, role), (kind, is_stated) in self._wanted.survey.meanings.items():
-            if (before := kind_in(meanings, (source, role)) or kind) != kind and not is_stated:
+            before = kind_in(meanings, (source, role)) or kind
+            if before != kind and (not is_stated or (role == "hashed" and self._is_used)):
                 why = mismatch(source, role, (before, "the files before"), (kind, "these"))
                 raise Refusal(f"cannot follow the files that were read under its name: {why}")
             meanings[hash_of([source, role])] = int.from_bytes(kind.encode(), "little")
@@ -367,7 +369,9 @@ def check_meanings(survey: Survey, first_pages: Collection[tuple[np.ndarray, boo
         kinds = [(it, is_same) for meanings, is_same in ledgers if (it := kind_in(meanings, (source, role)))]
         kinds = [it for it in kinds if it[1]] or kinds
         others = [it for it, is_same in kinds if it != kind and (is_same or is_mendable(role, it, kind))]
-        if others and not is_stated:
+        # `ids=` settles which of several records is the model's, but cannot overrule its own.
+        is_overruled = role == "hashed" and kind not in dict(kinds) and any(dict(kinds).values())
+        if others and (not is_stated or is_overruled):
             why = mismatch(source, role, (others[0], "the files before"), (kind, "these"))
             if kind in dict(kinds):
                 why = (
