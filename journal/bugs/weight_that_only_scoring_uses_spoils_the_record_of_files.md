@@ -6,7 +6,7 @@
 
 **Cause.** A weight that came after the dataset had moved was taken for a trained one that had been set back.
 
-**Fix.** A later weight from the model's own checkpoint is no new arrival for a dataset whose training step is compiled and does not train it.
+**Fix.** A later weight from the model's own checkpoint is no new arrival for a dataset whose training step the session has compiled, if that does not train it.
 
 To pass over every such weight was rejected. A table that is dropped, and made again by an evaluation, would then miss a night's files in silence. [One case stays](weight_of_a_scoring_program_spoils_the_record_of_files.md).
 

@@ -104,11 +104,11 @@ def test_new_weights_beside_a_frozen_source_must_be_told_which_files_are_theirs(
         assert train(student, update, data) == times
 
 
-def night_with_scores(session, folder, day, init, steps=None, is_apart=False):
-    """Its scores have a weight that training does not use. Another program may be the one to ask for them."""
+def night_with_scores(session, folder, day, init, steps=None, scorer=None):
+    """Its scores have a weight that training does not use. Another session may be the one to ask for them."""
     update, data = model(add(folder, day), init)
     sw.fit(session.compile(updates=update), data, steps=steps)
-    session.compile((sw.Graph(init=init) if is_apart else data._graph).variable("temperature", ()) + 0).run()
+    (scorer or session).compile(sw.Graph(init=init).variable("temperature", ()) + 0).run()
     session.save()
     return session.read("times").reshape(3, ROWS).mean(1).tolist()
 
@@ -131,11 +131,11 @@ def test_a_weight_that_only_scoring_uses_leaves_the_record_whole(tmp_path, then)
 @known_issue("weight_of_a_scoring_program_spoils_the_record_of_files")
 def test_and_so_does_one_of_another_program(tmp_path):
     warm, times = sw.init.warm("monday"), None
-    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
-        night_with_scores(monday, tmp_path, 0, None)
-        night_with_scores(tuesday, tmp_path, 1, warm, is_apart=True)
+    with sw.local(1, 1, read_roots=tmp_path) as cluster:
+        night_with_scores(cluster.session("monday"), tmp_path, 0, None)
+        night_with_scores(cluster.session("tuesday"), tmp_path, 1, warm, scorer=cluster.session("tuesday"))
         with contextlib.suppress(sw.InvalidRequest):
-            times = night_with_scores(tuesday, tmp_path, 2, warm, is_apart=True)
+            times = night_with_scores(cluster.session("tuesday"), tmp_path, 2, warm)
     expect_fixed(times == [1, 1, 1], "the next night was refused")
 
 

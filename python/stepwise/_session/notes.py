@@ -37,6 +37,8 @@ class Notes:
     """For a loop's prefix, the generation of the last loss that undid steps which it cannot run again."""
     waived: dict[str, Loss] = field(default_factory=dict)
     """By a dataset's or a metric's label, a loss of its evaluations that only a loop has acknowledged."""
+    trained: dict[str, set[str]] = field(default_factory=dict)
+    """For each dataset, the weights that its steps train on that."""
     restarts: Counter[str] = field(default_factory=Counter)
     """How often the program has restarted each dataset."""
     passes_recorded: int = 0

@@ -98,6 +98,8 @@ def carry(session: Session, built: BuiltStep) -> BuiltStep:
     graph = built.graph
     if graph is None:
         return built
+    for data in graph._datasets:
+        session._notes.trained.setdefault(data.name, set()).update(data._model.trained)
     imports = {name: json.loads(source) for name, _, source in built.native.imports()}
     sources = {name: it["Checkpoint"] for name, it in imports.items() if "Checkpoint" in it}
     filed = {name for name, it in imports.items() if "File" in it}
@@ -184,7 +186,7 @@ class _Arrival:
         tag, theirs = tag_of(Provenance(*source[:2])), datasets_in(source.contents)
         is_whole = self._is_whole(source, coming)
         for name in sorted(self._datasets | theirs):
-            if not is_whole and self._is_spare(name, tag, coming):
+            if not is_whole and self._is_spare(name, tag, coming, name in theirs):
                 continue
             own = State.read(self._session, name, self.held)
             last = pending(self._session, name, own, self.held, f"{name}/inherited/position" in self.held)
@@ -209,13 +211,13 @@ class _Arrival:
                 self._set(name, Origin(record=Record.UNKNOWN))
         return is_whole
 
-    def _is_spare(self, name: str, tag: int, coming: list[str]) -> bool:
-        """Whether these are more of the model that is here, and known not to be trained on the dataset."""
-        trained = {it for data in self._graph._datasets if data.name == name for it in data._model.trained}
+    def _is_spare(self, name: str, tag: int, coming: list[str], has_record: bool) -> bool:
+        """Whether these are known not to be trained on the dataset, and bring no other record of it."""
+        trained = self._session._notes.trained.get(name)
         if not trained or trained.intersection(coming):
             return False
         last = _last_origin(self._session, name, self.held)
-        return bool(last.is_whole) and last.tag == tag
+        return not has_record or (bool(last.is_whole) and last.tag == tag)
 
     def note_file(self, name: str) -> None:
         """Weights come from a file, which does not say what they have been trained on."""

@@ -1,18 +1,15 @@
-"""Open bugs of the record of files, in a chain of warm starts with `only_new`."""
+"""Weights that a dataset does not train leave its record of files alone."""
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
-OPEN = known_issue("weights_that_a_dataset_never_trains_void_its_record")
-
 
 def night(cluster, folder, day, extra):
-    """How many batches it trains on, or the refusal."""
+    """How many batches it trains on."""
     pq.write_table(pa.table({"id": np.arange(100) + 100 * day}), folder / f"{day}.parquet")
     last = f"night-{day - 1}"
     g = sw.Graph(init=sw.init.warm(last) if day else None)
@@ -22,11 +19,7 @@ def night(cluster, folder, day, extra):
     if extra == "pretrained":
         fetch = g.variable("text", 300, init=sw.init.from_checkpoint("encoder"))[ids]
     with cluster.session(f"night-{day}") as session:
-        try:
-            report = sw.fit(session.compile(fetch, seen.scatter_add(ids, 1)), data)
-        except sw.InvalidRequest as error:
-            assert "no whole record" in str(error)
-            return str(error)
+        report = sw.fit(session.compile(fetch, seen.scatter_add(ids, 1)), data)
         if extra == "champion" and day:
             session.read(sw.Graph().variable("champion", 300, init=sw.init.from_checkpoint(last, "seen")))
             session.drop("champion")
@@ -34,14 +27,11 @@ def night(cluster, folder, day, extra):
     return report.steps
 
 
-@pytest.mark.parametrize(
-    "extra", [None, pytest.param("pretrained", marks=OPEN), pytest.param("champion", marks=OPEN)]
-)
+@pytest.mark.parametrize("extra", [None, "pretrained", "champion"])
 def test_a_weight_that_is_never_trained_leaves_the_record_whole(tmp_path, extra):
     with sw.local(1, 1, read_roots=tmp_path) as cluster:
         with cluster.session("encoder") as encoder:
             encoder.write(sw.Graph().variable("text", 300), 1.0)
             encoder.save()
         for day in range(3):
-            batches = night(cluster, tmp_path, day, extra)
-            expect_fixed(batches == 10, batches)
+            assert night(cluster, tmp_path, day, extra) == 10
