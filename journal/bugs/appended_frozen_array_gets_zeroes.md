@@ -6,6 +6,6 @@
 
 **Cause.** Such a variable's warm start is planned late, and only numbers and random initializers were kept until then.
 
-**Fix.** Its array is kept too. That also serves state with an array of its own, such as `w/ema`.
+**Fix.** If its array is one number throughout, that gives the new elements. Otherwise a change of shape is refused. The same holds for state with an array of its own, such as `w/ema`.
 
 **Test.** `tests/cluster/test_appended_arrays.py`.

@@ -20,6 +20,15 @@ def test_one_that_is_not_trainable_gives_the_rest_too():
     assert appended(np.full(3, 2.0), np.ones(5), trainable=False).tolist() == [2, 2, 2, 1, 1]
 
 
+@pytest.mark.parametrize(
+    "own", [np.array([0, -np.inf]), np.array([0.0, 1]), np.array([1, np.nan]), np.zeros(0)]
+)
+def test_unless_its_elements_differ_and_then_it_must_keep_its_shape(own):
+    assert (appended(np.ones(own.shape), own, trainable=False) == 1).all()
+    with pytest.raises(sw.GraphError, match="'v'"):
+        appended(np.ones(1), np.append(own, [2, 3]), trainable=False)
+
+
 @pytest.mark.parametrize(("shape", "padding"), [((9, 2), 8), ((5, 3), 0)])
 def test_its_padding_row_stays_zero(shape, padding):
     before, own = np.ones((5, 2)), np.random.default_rng(0).normal(size=shape)

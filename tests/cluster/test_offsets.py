@@ -63,6 +63,28 @@ def test_columns_come_and_go_and_each_is_then_held_to_its_rows():
             use(session, [0, 10, 20, 50])
 
 
+@pytest.mark.parametrize(
+    ("nights", "wrong"),
+    [
+        ([[0, 10, 20], [0, 20], [0, 20, 30]], [0, 20, 30, 10]),
+        ([[0, 10], [0, 10, 20], [0, 20]], [0, 30]),
+        ([[0, 10, 20], [0, 20], [0, 10, 20]], [0, 40, 20]),
+    ],
+)
+def test_each_night_is_held_to_the_last_and_to_the_order_of_all(nights, wrong):
+    with sw.serial() as session:
+        for offsets in nights:
+            use(session, offsets)
+        with refused():
+            use(session, wrong)
+
+
+def test_a_scorer_may_have_more_columns_of_one_feature():
+    with sw.serial() as session:
+        use(session, [0, 10, 10])
+        use(session, [10] * 20, trains=False)
+
+
 def test_scorers_take_some_columns_under_one_name_and_leave_no_record():
     with sw.serial() as session:
         use(session, [0, 10, 20, 30])

@@ -1,6 +1,6 @@
 """A record of where each feature's rows begin, for a table of which features have only some.
 
-Each different set of offsets that a table is trained with is kept, in `NAME/hashed/offsets-0` and so on.
+The offsets that a table is trained with are kept whenever they change, in `NAME/hashed/offsets-0` and so on.
 A feature is known by its name, and a column of a matrix by its place in that. If the matrix has gained or
 lost columns, places mean nothing, and the rest must only be in the same order.
 """
@@ -64,17 +64,24 @@ class Offsets:
         self.is_kept = not is_scored or len(self._words) > 1
         """Steps that only score may each have one input of the same name, for different features."""
 
-    def refuse_unlike(self, recorded: list[Range], record: str) -> None:
-        before = _by_feature(recorded)
+    def check(self, kept: list[list[Range]], record: str) -> bool:
+        """Compares them with those that were `kept`, oldest first. Tells whether they are news."""
+        earlier, is_news = [_by_feature(it) for it in kept], False
         for feature, now in _by_feature(self.ranges).items():
-            if feature in before and not _agree(before[feature], now):
+            history = [it[feature] for it in earlier if feature in it]
+            # Columns may have gone and others come since the older ones. A scorer may be of any.
+            rivals = history[-1:] if self.is_kept else history
+            fits = any(_agree(it, now, self.is_kept) for it in rivals)
+            if history and now not in history and not (fits and all(_keep_order(it, now) for it in history)):
                 raise graph_error(
                     f"variable {self.table.name!r}",
                     f"its rows are for other offsets of {self._words[feature]!r:.80}, which had the rows "
-                    f"{_listed(before[feature]):.200} and would get {_listed(now):.200}. Keep those offsets, "
+                    f"{_listed(history[-1]):.200} and would get {_listed(now):.200}. Keep those offsets, "
                     "and give another feature an input of another name. If you have only moved or replaced "
                     f"columns, or start the table afresh, call session.drop({record!r}) and compile again",
                 )
+            is_news |= now not in history or _distinct(now) != _distinct(history[-1])
+        return is_news and self.is_kept
 
 
 def _by_feature(ranges: list[Range]) -> dict[int, list[Range]]:
@@ -88,12 +95,23 @@ def _listed(ranges: list[Range]) -> str:
     return ", ".join("{} to {}".format(*it.rows) for it in ranges)
 
 
-def _agree(one: list[Range], other: list[Range]) -> bool:
+def _agree(one: list[Range], other: list[Range], counts_columns: bool) -> bool:
     if one[0].width == other[0].width:
         return all(_has_rows_of(it, rest) for own, rest in ((one, other), (other, one)) for it in own)
-    fewer, more = sorted(map(_by_column, (one, other)), key=len)
+    fewer, more = sorted(map(_by_column if counts_columns else _distinct, (one, other)), key=len)
     remaining = iter(more)
     return all(it in remaining for it in fewer)
+
+
+def _keep_order(one: list[Range], other: list[Range]) -> bool:
+    """Whether the rows that both have come in the same order."""
+    first, second = _distinct(one), _distinct(other)
+    common = set(first) & set(second)
+    return [it for it in first if it in common] == [it for it in second if it in common]
+
+
+def _distinct(ranges: list[Range]) -> list[tuple[int, int]]:
+    return list(dict.fromkeys(it.rows for it in ranges))
 
 
 def _has_rows_of(own: Range, others: list[Range]) -> bool:
@@ -114,22 +132,20 @@ def refuse_other_offsets(session: Session, wanted: Mapping[str, Offsets]) -> Non
     bare = held.keys() - {name.rpartition(_STEM)[0] for name in held}
     _inherit(session, {held[name]: it.table for name, it in wanted.items() if name in bare})
 
-    def read(snapshot: Snapshot) -> dict[str, dict[str, list[Range]]]:
-        found: dict[str, dict[str, list[Range]]] = {name: {} for name in wanted}
+    def read(snapshot: Snapshot) -> dict[str, dict[int, list[Range]]]:
+        found: dict[str, dict[int, list[Range]]] = {name: {} for name in wanted}
         for info in snapshot.variables:
-            if (record := info.name.rpartition(_STEM)[0]) in found:
+            record, _, number = info.name.rpartition(_STEM)
+            if record in found and number.isdecimal():
                 rows = snapshot.read(info, range(info.shape[0]))
-                found[record][info.name] = [Range(*it) for it in rows[rows[:, 0] >= 0].tolist()]
+                found[record][int(number)] = [Range(*it) for it in rows[rows[:, 0] >= 0].tolist()]
         return found
 
     new = {}
     for record, kept in session._with_snapshot(read).items():
-        if (own := wanted[record]).ranges not in kept.values():
-            for ranges in kept.values():
-                own.refuse_unlike(ranges, record)
-            name = next(it for n in itertools.count() if (it := f"{record}{_STEM}{n}") not in kept)
-            if own.is_kept:
-                new[name] = len(own.ranges), np.array(own.ranges, np.int64), own.table
+        if (own := wanted[record]).check([kept[it] for it in sorted(kept)], record):
+            name = f"{record}{_STEM}{max(kept, default=-1) + 1}"
+            new[name] = len(own.ranges), np.array(own.ranges, np.int64), own.table
     _create(session, new)
 
 

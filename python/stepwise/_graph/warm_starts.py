@@ -16,11 +16,14 @@ from stepwise._graph import delays, dtypes
 from stepwise._graph.hashed_tables import RECORD, hashes_of
 from stepwise._graph.nodes import encode
 from stepwise._graph.origin import graph_error, user_line
-from stepwise.init import REPEAT, Columns, Import, Initializer, Warm, distribution_of
+from stepwise.init import REPEAT, Columns, Import, Initializer, Warm
 
 if TYPE_CHECKING:
     from stepwise._graph.graph import Graph
     from stepwise._graph.variable import Variable
+
+_VARIED = object()
+"""Stands for the fill of an array whose elements differ, as those of a mask do."""
 
 
 class _Plan(NamedTuple):
@@ -41,8 +44,8 @@ class WarmStarts:
         """The variables that were declared not to be trainable, as state and counters are."""
         self.own: dict[str, Any] = {}
         """The number or the random initializer that each variable has apart from a source, if it has one."""
-        self._arrays: dict[str, Any] = {}
-        """The initial arrays of those that are not trainable, if a change of shape may need them."""
+        self._fills: dict[str, Any] = {}
+        """What new elements would be, for those that are not trainable and start as arrays."""
         self.attached: dict[str, bool] = {}
         """The variables that follow another even if state does not, and whether its source must have them."""
         self.counts_for: dict[str, str] = {}
@@ -123,7 +126,7 @@ class WarmStarts:
         if isinstance(init, Initializer) or (not isinstance(init, Import) and not np.ndim(init)):
             self.own.setdefault(name, init)
         elif not (trainable or isinstance(init, Import)) and (self._default or "/" in name):
-            self._arrays.setdefault(name, init)
+            self._fills.setdefault(name, _fill_of(init))
 
     def apply(self, step: _core.Step, trains: bool) -> _core.Step:
         """The step, with a source and a fit for each of its variables that has a warm start."""
@@ -176,8 +179,9 @@ class WarmStarts:
                 return self._following(variable, leader)
             if self._default is not None and not self._counts_one_run(name):
                 own = self.own.get(name)
-                if isinstance(found := self._default(name, self._arrays.get(name, own or 0)), Import):
-                    start = dataclasses.replace(found, is_optional=own is not None)
+                if isinstance(found := self._default(name, self._fills.get(name, own or 0)), Import):
+                    given = None if found.rest is _VARIED else found.rest
+                    start = dataclasses.replace(found, rest=given, is_optional=own is not None)
         if start is None:
             return None
         rest = self.own.get(name, 0) if start.is_optional and start.rest is None else start.fill
@@ -218,12 +222,9 @@ class WarmStarts:
             fit = fit if state.shape[:axes] == leader.shape[:axes] else "Exact"
         start = dataclasses.replace(plan.start, is_optional=not is_needed and state.name in self.own)
         own = self.own.get(state.name, 0)
-        if (
-            fit != "Exact"
-            and "Repeat" not in fit
-            and state.name in self._arrays.keys() - self.attached.keys()
-        ):
-            fit, own = _following_with_array(state, fit, self._arrays[state.name])
+        if fit != "Exact" and "Repeat" not in fit and state.name in self._fills.keys() - self.attached.keys():
+            fill = self._fills[state.name]
+            fit, own = (_without_new_elements(state, fit), 0) if fill is _VARIED else (fit, fill)
         return _Plan(start, source, fit, own)
 
     def _fit(self, variable: Variable, start: Import) -> Any:
@@ -248,17 +249,22 @@ class WarmStarts:
         return {"Repeat": {"reserved": max((it.reserve for it in columns), default=start.reserved)}}
 
 
-def _following_with_array(state: Variable, fit: Any, array: Any) -> tuple[Any, Any]:
-    """The fit and the rest of state that starts as an array. Nothing gives more of one of varied integers."""
-    rest = distribution_of(state.name, array)
-    if state.dtype.kind not in "bi" or not isinstance(rest, Initializer):
-        return fit, rest
+def _fill_of(init: Any) -> Any:
+    """The number that all of an array is, if there is one."""
+    values = np.asarray(init)
+    # A sample spares reading a large mapped one.
+    is_even = values.size and all(it.min() == it.max() for it in (values.flat[:4096], values))
+    return values.item(0) if is_even else _VARIED
+
+
+def _without_new_elements(state: Variable, fit: Any) -> Any:
+    """The fit of state whose array gives no new elements. The compile refuses a shape that needs any."""
     if "Moved" not in fit:
-        return "Exact", 0
+        return "Exact"
     filled = sum(it["to"]["end"] - it["to"]["start"] for it in fit["Moved"]["runs"])
     if filled < state.shape[fit["Moved"]["axis"]]:
         raise graph_error(
             f"variable {state.name!r}",
-            "its array cannot give its new elements: give it an init of its own, or a number",
+            "its array cannot give its new elements: give it a warm start of its own",
         )
-    return fit, 0
+    return fit
