@@ -7,7 +7,7 @@ It took as long while steps were under way, and in a fork it took all of `patien
 
 **Cause.** The tidying after Ctrl-C was as patient as any other call.
 
-**Fix.** It waits 2 s for the steps, and 2 s for the fork's drop. The drop has a thread of its own, and goes on if the program does.
+**Fix.** It waits 2 s for the steps, and 6 s for the fork's drop. The drop has a thread of its own, and goes on if the program does.
 
 **Test.** `tests/client/test_evaluate_interrupted.py`.
 

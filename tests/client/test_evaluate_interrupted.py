@@ -1,5 +1,6 @@
 """Ctrl-C ends an evaluation though its leader is silent, and leaves no fork once that is back."""
 
+import asyncio
 import signal
 import time
 
@@ -32,7 +33,8 @@ def test_ctrl_c_waits_for_no_silent_leader(monkeypatch, when):
 
         if when == "opening":
             monkeypatch.setattr(session, "_open_other", opening)
-        monkeypatch.setattr(evaluate, "TIDYING_SECONDS", 0.1)
+        monkeypatch.setattr(evaluate, "STEPS_SECONDS", 0.1)
+        monkeypatch.setattr(evaluate, "DROP_SECONDS", 0.1)
         began = time.monotonic()
         try:
             with pytest.raises(KeyboardInterrupt):
@@ -43,3 +45,15 @@ def test_ctrl_c_waits_for_no_silent_leader(monkeypatch, when):
         assert time.monotonic() - began < 24
         eventually(lambda: [it["name"] for it in session.status()["workspaces"]] == ["ranker"])
         assert step.run({"x": [2.0], "labels": [1.0]})["logits"] == 2
+
+
+@pytest.mark.parametrize("error", [asyncio.CancelledError, SystemExit, ValueError])
+def test_whatever_ends_an_evaluation_leaves_no_fork(error):
+    def batches():
+        yield {"x": [1.0], "labels": [1.0]}
+        raise error
+
+    with sw.local(1, 1) as cluster, cluster.session("ranker") as session:
+        with pytest.raises(error):
+            sw.evaluate(scoring(session), batches(), [LogLoss()], checkpoint=session.save())
+        eventually(lambda: [it["name"] for it in session.status()["workspaces"]] == ["ranker"])

@@ -44,9 +44,10 @@ from stepwise.errors import (
 
 RETRY_SECONDS = 0.2
 """The pause before an evaluation's steps are submitted again."""
-TIDYING_SECONDS = 2.0
-"""After Ctrl-C, an evaluation waits this long for its steps, and as long again for the drop of its fork."""
-_INTERRUPTS = (KeyboardInterrupt, SystemExit)
+STEPS_SECONDS = 2.0
+"""After an interrupt such as Ctrl-C, which is no `Exception`, an evaluation waits this long for its steps."""
+DROP_SECONDS = 6.0
+"""And then this long for the drop of its fork, which needs several requests to the store."""
 
 T = TypeVar("T")
 _Pending = deque[tuple[Work, Future[Result]]]
@@ -209,8 +210,9 @@ class _Scoring:
                     raise
                 self._drop(fork)
                 return checkpoint, fetched
-        except _INTERRUPTS:
-            _drop_in_haste(session, name)
+        except BaseException as error:
+            if not isinstance(error, Exception):
+                _drop_in_haste(session, name)
             raise
 
     def _drop(self, fork: Session) -> None:
@@ -332,8 +334,8 @@ def _under_way() -> Iterator[_Pending]:
     pending, deadline = _Pending(), None
     try:
         yield pending
-    except _INTERRUPTS:
-        deadline = time.monotonic() + TIDYING_SECONDS
+    except BaseException as error:
+        deadline = None if isinstance(error, Exception) else time.monotonic() + STEPS_SECONDS
         raise
     finally:
         for _, future in pending:
@@ -350,7 +352,7 @@ def _drop_in_haste(session: Session, workspace: str) -> None:
             fork.drop_workspace()
 
     (thread := threading.Thread(target=drop, daemon=True)).start()
-    thread.join(TIDYING_SECONDS)
+    thread.join(DROP_SECONDS)
 
 
 def _checked(metrics: Sequence[Measure]) -> Sequence[Measure]:
