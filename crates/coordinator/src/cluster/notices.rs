@@ -21,7 +21,10 @@ pub(crate) struct Notice {
     /// When the last task to begin sending did so, and what all had yet to send then.
     began: (Duration, f64),
     is_tight: bool,
-    /// Whether the rest of the notice is too short to send all that there was at first.
+    /// The most that the tasks have sent in a second.
+    best_rate: f64,
+    /// Whether its shards had set out before it last joined. Nobody knows then how much there was to send at first.
+    was_interrupted: bool,
     is_committed: bool,
     /// The first and the last of the reports by which the shards will be late, unless one since has said otherwise.
     late: Option<(Duration, Duration)>,
@@ -45,13 +48,17 @@ impl Notice {
         let (sent, gained) = (rate * passed.as_secs_f64(), self.began.1 - unsent);
         self.is_tight |= passed >= JUDGED_AFTER && sent - gained > UNDONE_SHARE * sent;
         self.is_tight |= !is_first && unsent > Backlog::TIGHT_SHARE * sendable;
-        self.is_committed = !is_first && self.began.1 > sendable;
-        self.late = (unsent > sendable).then(|| (self.late.map_or(now, |(first, _)| first), now));
+        // A destination that is silent for a moment says nothing of what the link can do.
+        self.best_rate = self.best_rate.max(rate);
+        let at_best = self.best_rate * backlog.time_left.as_secs_f64();
+        self.is_committed = unsent <= at_best && (self.was_interrupted || self.began.1 > at_best);
+        self.late = (unsent > sendable && !self.is_committed)
+            .then(|| (self.late.map_or(now, |(first, _)| first), now));
     }
 
     /// Its shards had set out before it last joined, and steps may have been held back already.
     pub fn note_interruption(&mut self) {
-        self.is_tight = true;
+        (self.is_tight, self.was_interrupted, self.is_committed) = (true, true, true);
     }
 
     /// Whether steps must neither use its link nor change its rows any more. That lasts, since one step can change them all.
@@ -59,7 +66,9 @@ impl Notice {
         self.is_tight
     }
 
-    /// Whether its shards would not arrive in time if they set out again.
+    /// Whether its shards can still arrive where they are going, and would be too late if they set out again.
+    ///
+    /// Rule: such shards keep their destinations, for as long as those may answer.
     pub fn is_committed(&self) -> bool {
         self.is_committed
     }

@@ -12,6 +12,8 @@ use crate::cluster::notices::Notice;
 
 /// How long a machine that is away counts as one that could take the shards of those that are leaving.
 const RETURN_AWAITED: Duration = Duration::from_secs(30);
+/// How long a machine that has found a new leader has to say to which others it was sending its shards.
+const REPORTS_AWAITED: Duration = Duration::from_millis(500);
 
 impl Coordinator {
     /// The machine is drained from now on.
@@ -48,8 +50,11 @@ impl Coordinator {
             is_expected && machine.notice.is_none()
         };
         if self.cx.machines().any(is_staying) {
-            let in_use = self.cx.machines_in_use();
-            leavers.retain(|id| !in_use.contains(id));
+            let mut in_use = self.cx.machines_in_use();
+            in_use.extend(self.workspaces.values().flat_map(|it| it.shards().unfinished_destinations()));
+            let members = &self.cx.members;
+            let has_heard_all = members.assembled && self.cx.now - members.found_at >= REPORTS_AWAITED;
+            leavers.retain(|id| has_heard_all && !in_use.contains(id));
         }
         leavers.into_iter().for_each(|id| self.cx.command(id, Command::Shutdown));
     }

@@ -199,7 +199,7 @@ impl Shards {
         preferred.tasks.retain(|task| !self.streams.shuns(task.id.machine, cx.now));
         let mut placed = Vec::new();
         for (danger, shards) in flawed {
-            let shards = self.place_unfinished(cx, needs, shards, &mut placed);
+            let shards = self.place_unfinished(cx, shards, &mut placed);
             let left = self.place_among(cx, (preferred.clone(), &steps), danger, shards, &mut placed);
             // Shards whose homes reach the same machines have the same choice.
             let mut by_reach = BTreeMap::<Vec<_>, Vec<_>>::new();
@@ -216,29 +216,36 @@ impl Shards {
         placed
     }
 
-    /// Places the doomed shards that some task has a part of already, on that task. Gives the other shards.
+    /// Places the doomed shards that some task has a part of already on that task, even if it is being drained. One whose task has
+    /// only fallen silent waits for it. Gives the other shards.
     fn place_unfinished(
         &mut self,
         cx: &Context,
-        needs: &Needs,
-        shards: Vec<ShardId>,
+        mut shards: Vec<ShardId>,
         placed: &mut Vec<(Danger, ShardId, TaskId)>,
     ) -> Vec<ShardId> {
-        let (mut by_ends, mut left) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for shard in shards {
-            let home = cx.metadata(self.id).catalog[&shard.variable].homes[shard.index as usize];
-            match self.streams.unfinished.get(&shard) {
-                Some(&(to, _)) => by_ends.entry((home.machine, to)).or_default().push(shard),
-                None => left.push(shard),
+        let mut cluster = None;
+        shards.retain(|&shard| {
+            let Some(&(to, _)) = self.streams.unfinished.get(&shard) else { return true };
+            let entry = &cx.metadata(self.id).catalog[&shard.variable];
+            let is_unfit = |it: TaskId| it.machine == to.machine || cx.members.is_cut(it.machine, to.machine);
+            let tasks = &mut cluster.get_or_insert_with(|| cx.whole_cluster()).tasks;
+            let Some(task) = tasks.iter_mut().find(|task| task.id == to) else { return true };
+            task.used_bytes += entry.declaration.shard_bytes(shard.index);
+            if task.used_bytes > task.spec.memory_bytes || entry.holders(shard.index).any(is_unfit) {
+                return true;
             }
-        }
-        for ((from, to), shards) in by_ends {
-            let cut_off = Vec::from_iter(cx.members.cut_from(from));
-            let mut hosts = self.last_resorts(cx, needs, Danger::Doomed, &cut_off);
-            hosts.tasks.retain(|task| task.id == to);
-            left.extend(self.place_among(cx, (hosts, &StepRoom::default()), Danger::Doomed, shards, placed));
-        }
-        left
+            if cx.outage(to).is_some() {
+                let machine = &cx.members.machines[to.machine.index()];
+                return machine.connection.is_none() && !machine.has_fallen_silent;
+            }
+            if cx.is_for_shards(to) && cx.can_host(to) {
+                self.moves.destinations.entry(shard).or_insert(to);
+            }
+            placed.push((Danger::Doomed, shard, to));
+            false
+        });
+        shards
     }
 
     pub(super) fn leaving_room(&self, cx: &Context, hosts: Cluster, steps: &StepRoom) -> Cluster {

@@ -15,6 +15,7 @@ use stepwise_protocol::{ChoreId, PlanId, ShardId, StreamId, Ticket, Version};
 use super::layout::Danger;
 use super::{Interruption, Shards};
 use crate::cluster::faults::Fault;
+use crate::cluster::notices::Notice;
 use crate::context::Context;
 
 /// After a round of passes as short as this, the next is the last.
@@ -33,7 +34,7 @@ const MOST_STREAMS: usize = 1024;
 const SLOW_DESTINATION: (Duration, f64) = (Duration::from_secs(5), 10.0);
 /// After a stream fails, no other starts for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// How long steps wait for a stream to take up a rescue that an earlier leader had begun, times the cluster's slack.
+/// How long steps wait for a stream to take up an interrupted rescue, times the cluster's slack.
 const RESUMPTION_AWAITED: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
@@ -49,7 +50,7 @@ pub(super) struct Streams {
     pub are_short_of_time: bool,
     /// The machines whose doomed shards have been sent elsewhere for being late, during their present notices.
     pub rerouted: BTreeSet<MachineId>,
-    /// The rescues that an earlier leader had begun: the task that has some of each shard, and until when it is preferred.
+    /// The rescues that were interrupted: the task that has some of each shard, and until when it is preferred.
     pub unfinished: BTreeMap<ShardId, (TaskId, Duration)>,
     /// The last ticket before the newest copies were made. They cannot answer for an earlier pin.
     pub sealed_at: Ticket,
@@ -266,14 +267,23 @@ impl Shards {
             || !self.streams.unfinished.is_empty()
     }
 
-    /// Notes that a machine with notice was sending a shard to this task under an earlier leader.
+    /// The machines that have some of an interrupted rescue.
+    pub fn unfinished_destinations(&self) -> impl Iterator<Item = MachineId> {
+        self.streams.unfinished.values().map(|(task, _)| task.machine)
+    }
+
+    /// Notes that a machine with notice was sending a shard to this task, which should have some of it.
     pub fn note_unfinished_rescue(&mut self, cx: &Context, shard: ShardId, to: TaskId) {
         self.streams.unfinished.insert(shard, (to, cx.now + RESUMPTION_AWAITED * cx.slack().factor()));
     }
 
     pub(super) fn open_stream(&mut self, cx: &mut Context, shard: ShardId, to: TaskId, danger: Danger) {
         let entry = &cx.metadata(self.id).catalog[&shard.variable];
-        let (from, bytes) = (entry.homes[shard.index as usize], entry.declaration.shard_bytes(shard.index));
+        // A doomed shard's spare copy was made before that machine's notice came, so it should outlast the home.
+        let spare = entry.holders(shard.index).skip(entry.copies as usize).last();
+        let spare = spare.filter(|&task| danger == Danger::Doomed && self.is_sound(cx, shard, task));
+        let from = spare.unwrap_or(entry.homes[shard.index as usize]);
+        let bytes = entry.declaration.shard_bytes(shard.index);
         tracing::debug!(variable = entry.name(), shard.index, to = cx.task_name(to), "copying a shard");
         let link = PlanId(cx.fresh_id());
         // The seed keeps it apart from an earlier leader's, whose pieces may still be on their way.
@@ -410,6 +420,11 @@ impl Shards {
             self.moves.note_failed_stream(shard, stream.to, stream.opened_at);
             if stream.danger == Danger::Doomed {
                 self.try_elsewhere(cx, shard, stream.to);
+                if stream.failure == Some(ChoreError::Gone)
+                    && cx.members.notice(stream.from.machine).is_some_and(Notice::is_committed)
+                {
+                    self.note_unfinished_rescue(cx, shard, stream.to);
+                }
             }
             if let Some(ChoreError::Invalid(why)) = stream.failure {
                 tracing::warn!(task = cx.task_name(stream.to), why, "a task cannot take a copy");

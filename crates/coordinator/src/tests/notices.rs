@@ -6,7 +6,7 @@ use stepwise_graph::Constraint;
 use stepwise_program::{MachineId, Placer, TaskId};
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::client::{CompiledId, Move, Reply, Request};
-use stepwise_protocol::control::{Backlog, Join, Report, UnfinishedCopy};
+use stepwise_protocol::control::{Backlog, Chore, Join, Report, UnfinishedCopy};
 use stepwise_tensor::Tensor;
 
 use super::remedies::Job;
@@ -105,6 +105,8 @@ fn a_shard_arrives_and_then_moves_on_if_its_destination_is_drained_or_has_a_late
         world.release_passes(chosen);
         world.pass(seconds(2));
         assert!(holds(&world, chosen) && (has_notice || world.agents[PARAMETER].is_released));
+        let Chore::Copy(pass) = &world.agents[other].passes.as_ref().unwrap()[0].chore else { panic!() };
+        assert_eq!(pass.from.machine.index(), chosen);
         world.disconnect(PARAMETER);
         world.pass(seconds(2));
         world.release_passes(other);
@@ -161,6 +163,50 @@ fn a_new_leader_goes_on_with_a_rescue_where_it_was_going_before_any_step_or_move
         expect_released(&mut world);
         world.release_passes(other);
         calls.into_iter().for_each(|call| _ = world.wait(&client, call).unwrap());
+    }
+}
+
+#[test]
+fn a_new_leader_goes_on_with_a_rescue_to_a_machine_that_is_leaving_too() {
+    for has_notice in [false, true] {
+        let (mut world, mut client) = trained(3, 1);
+        let chosen = set_out(&mut world);
+        if has_notice {
+            world.agents[chosen].news = vec![Report::Leaving];
+        } else {
+            world.call(&mut client, Request::Drain(format!("machine-{chosen}"), true)).unwrap();
+        }
+        elect_during_rescue(&mut world, chosen);
+        world.pass(seconds(1));
+        need(&mut world, 0.3, seconds(2));
+        assert!(is_receiving(&world, chosen) && !is_receiving(&world, OTHER + THIRD - chosen));
+        assert!(!world.agents[chosen].is_released);
+    }
+}
+
+#[test]
+fn a_silent_destination_is_awaited_for_a_while_if_there_is_no_time_to_start_again() {
+    for (share, comes_back) in [(0.9, true), (0.9, false), (0.3, false)] {
+        let (mut world, _) = trained(3, 1);
+        let chosen = set_out(&mut world);
+        let other = OTHER + THIRD - chosen;
+        world.agents[other].passes = Some(Vec::new());
+        need(&mut world, share, seconds(6));
+        world.agents[chosen].is_silent = true;
+        for _ in 0..10 {
+            let stuck =
+                Backlog { unsent_bytes: 5_000_000, bytes_a_second: 0, time_left: seconds(60) - world.now };
+            world.report(PARAMETER, Report::Backlog(0, stuck));
+            world.pass(Backlog::EVERY);
+        }
+        assert_eq!(is_receiving(&world, other), share < 0.5);
+        if comes_back {
+            (world.agents[chosen].is_silent, world.agents[chosen].passes) = (false, Some(Vec::new()));
+            world.join(chosen);
+        }
+        world.pass(seconds(5));
+        assert!(is_receiving(&world, if comes_back { chosen } else { other }));
+        assert_eq!(is_receiving(&world, other), !comes_back);
     }
 }
 
