@@ -14,7 +14,7 @@ use crate::StoreCall;
 use crate::tests::backups::lose_log_and_agents;
 use crate::tests::old_disks::{busy, resting};
 use crate::tests::world::backups::Store;
-use crate::tests::world::{PARAMETER, seconds, step};
+use crate::tests::world::{PARAMETER, World, seconds, step};
 
 #[test]
 fn a_cluster_that_starts_on_a_backup_goes_back_to_it_and_says_so() {
@@ -61,6 +61,34 @@ fn the_steps_of_a_variable_whose_first_value_went_with_the_store_are_told_as_los
     let Err(Error::StepsLost(losses)) = world.run(&mut client, "c") else { panic!("no loss was told") };
     assert!(losses.last().unwrap().reason.contains("backup"), "{losses:?}");
     assert_eq!(loaded_history(&mut world), ["a"]);
+}
+
+#[test]
+fn a_workspace_that_the_backup_lacks_tells_its_loss_once_a_lost_variable_is_dropped() {
+    for has_live_rows in [false, true] {
+        let mut world = World::new();
+        let backup = world.store.clone();
+        let mut client = world.client("run");
+        save_steps(&mut world, &mut client, &["a"]);
+        world.pass(seconds(15));
+        world.put_back(backup);
+        restart_everything(&mut world);
+        world.pass(seconds(10));
+        let mut client = world.client("run");
+        assert!(matches!(world.run(&mut client, "b"), Err(Error::Checkpoint(_))));
+        let mut kept = vec!["a"];
+        if has_live_rows {
+            compile(&mut world, &mut client, "other", Tensor::scalar(0i64), 4);
+            let Request::Submit(submit) = step("c", 1, 1) else { unreachable!() };
+            world.call(&mut client, Request::Submit(Submit { compiled: CompiledId(1), ..submit })).unwrap();
+            kept.push("c");
+        }
+        world.call(&mut client, Request::DropVariable("v".into())).unwrap();
+        let Ok(Reply::Losses(losses)) = world.call(&mut client, Request::Losses) else { panic!() };
+        assert_eq!(losses.is_empty(), has_live_rows, "{losses:?}");
+        kept.retain(|_| has_live_rows);
+        assert_eq!(world.history(&mut client), kept);
+    }
 }
 
 /// The store stops answering at each call in turn.
