@@ -6,6 +6,6 @@
 
 **Cause.** That command leaves the copy's mark out, so its serial number was taken for a sign of an old log.
 
-**Fix.** A manifest that was put back, and that has a copy's count, is a copy's. Every copy now has that count, also under its source's token.
+**Fix.** A manifest that was put back, and that has a copy's count, is a copy's. A copy now has that count under its source's token too.
 
 **Test.** `test_a_copy_that_has_lost_its_mark_costs_no_log`, in `tests/cluster/test_copies_and_leaders.py`.

@@ -160,6 +160,22 @@ def test_nothing_is_copied_to_a_store_until_its_masters_are_upgraded(tmp_path):
         assert only_value(cluster.session("w").read("t")) == 7
 
 
+def test_a_copy_follows_a_put_back_from_before_the_upgrade_with_no_start(tmp_path):
+    """The log has the workspace, so a start would shut the copy out."""
+    store, data = tmp_path / "store", tmp_path / "data"
+    with tarfile.open(Path(__file__).with_name("old_stores") / "format-4.tar.gz") as archive:
+        archive.extractall(store, filter="data")
+    backup = shutil.copytree(store, tmp_path / "backup")
+    save_alone(store, "w", data, a=7)
+    source = store.rename(tmp_path / "source")
+    stepwise("store", "put-back", backup, "--store", store)
+    stepwise("store", "copy", "w", "--from", source, "--store", store)
+    (mark,) = folders.files(store, "manifests/w-*/*.copying")
+    assert int(mark.name.split("-")[1][:10]) < 100, "masters of an earlier release would give their log up"
+    with sw.local(1, 1, store=store, data=data) as cluster, cluster.session("w") as session:
+        assert only_value(settled(session, lambda: session.read("t"))) == 7
+
+
 def test_a_copy_that_has_lost_its_mark_costs_no_log(tmp_path):
     """The `put-back` of an earlier release leaves the mark out."""
     source, store, data = (tmp_path / name for name in ("source", "store", "data"))

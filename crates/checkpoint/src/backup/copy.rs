@@ -3,7 +3,9 @@
 //! A mark comes first and the manifest last, and no file is replaced. The mark stays until a cluster has taken the workspace in.
 
 use stepwise_ledger::format;
-use stepwise_ledger::manifest::{self, COPY_COUNT, FENCES, ManifestName, Marks, Serial};
+use stepwise_ledger::manifest::{
+    self, COPY_COUNT, FENCES, ManifestName, Marks, RANGE_TOMBSTONES, Serial, Token,
+};
 use stepwise_ledger::workspace::Metadata;
 
 use super::{Backup, Copied, Findings, admission};
@@ -128,17 +130,33 @@ async fn names_of(store: &Store, stem: &str) -> Result<Vec<ManifestName>> {
 
 /// It has the last serial number of the store's present term, or of the source's if that is higher. So it outranks all that is on its way.
 ///
-/// Rule: nothing is copied beside masters of an earlier release. They know no marks, so a first manifest of theirs could hide the copy.
+/// Rule: nothing is copied beside a leader of an earlier release. It knows no marks, so a first manifest of its own could hide the copy.
 async fn name_of_copy(store: &Store, source: &ManifestName) -> Result<ManifestName> {
     let fences = store.list(FENCES).await?;
-    let token = fences.iter().filter_map(|path| manifest::fence_token(path)).max().unwrap_or_default();
-    if store.get(&manifest::fence_path(token)).await?.is_some_and(|it| !format::is_upgraded_fence(&it)) {
-        return Err(refusal(
-            store,
-            "its last fence does not show that every master is of this release, and an earlier one could hide the copy. \
-             Have all the masters running, and upgraded, first",
-        ));
-    }
-    let serial = Serial { token: token.max(source.serial.token), count: COPY_COUNT };
+    let serial = match last_fence(store, &fences).await? {
+        (token, true) => Serial { token: token.max(source.serial.token), count: COPY_COUNT },
+        // Nothing is on its way. But masters of that release may yet start, and would take a number that they had not reached for a sign
+        // of an old log.
+        (token, false) if fences.contains(&manifest::fence_mark(token)) => {
+            let compactions = names_of(store, RANGE_TOMBSTONES).await?.into_iter().map(|it| it.serial);
+            compactions.fold(source.serial.max(Serial { token, count: 0 }), Ord::max)
+        }
+        (_, false) => {
+            return Err(refusal(
+                store,
+                "its last fence does not show that every master is of this release, and an earlier one could hide the copy. \
+                 Have all the masters running, and upgraded, first",
+            ));
+        }
+    };
     Ok(ManifestName { serial, ..source.clone() })
+}
+
+/// The highest token among the paths of these `fences`, and whether its holder, if it has one, knows the marks of copies.
+pub(super) async fn last_fence(store: &Store, fences: &[String]) -> Result<(Token, bool)> {
+    let token = fences.iter().filter_map(|path| manifest::fence_token(path)).max().unwrap_or_default();
+    Ok((
+        token,
+        store.get(&manifest::fence_path(token)).await?.is_none_or(|it| format::is_upgraded_fence(&it)),
+    ))
 }

@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use stepwise_ledger::manifest::{MANIFESTS, ManifestName, WORKSPACES, is_store_path};
+use stepwise_ledger::manifest::{MANIFESTS, ManifestName, WORKSPACES, fence_mark, is_store_path};
 use stepwise_protocol::store_identity::path_of;
 use stepwise_protocol::{LifeId, StoreIdentity};
 
 use super::clean::{Lives, OF_A_LIFE, Successors};
+use super::copy::last_fence;
 use super::identity_file::IdentityFile;
 use super::{Backup, COPIES_AT_ONCE, Copied, Findings};
 use crate::identity::{self, REPLACED, Shown, VACANT};
@@ -197,6 +198,9 @@ impl Backup {
         }
         let fences = stream::iter(&self.fences).map(|path| self.copy_file(path, None, Some(target)));
         fences.buffer_unordered(COPIES_AT_ONCE).try_collect::<Vec<_>>().await?;
+        if let (token, false) = last_fence(target, &self.fences).await? {
+            target.replace(&fence_mark(token), Vec::new(), None).await?;
+        }
         self.require_copies(target, copied).await?;
         file.require_unchanged().await
     }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! fences/TOKEN                                   one for each leader, never deleted
+//! fences/TOKEN.backup                            says that one of an earlier release was put back, so nobody holds it here
 //! manifests/STEM/SERIAL                          the newest describes the workspace with that name,
 //! manifests/STEM/SERIAL.dropped                  or is a tombstone, which says that there is none
 //! manifests/STEM/SERIAL.backup                   says that one was put back, and stands in until a later one is whole
@@ -182,6 +183,11 @@ impl RangeTombstone {
 /// The object whose creation claims this token.
 pub fn fence_path(token: Token) -> String {
     format!("{FENCES}{:010}", token.0)
+}
+
+/// The empty object which says that this token's fence came with a backup, so that its holder writes nothing in this life.
+pub fn fence_mark(token: Token) -> String {
+    fence_path(token) + BACKUP_SUFFIX
 }
 
 /// Reads a path that [`fence_path`] gave.
