@@ -214,7 +214,7 @@ impl Plans {
             Ok(planned) => planned,
             Err(_) if entry.layout.is_none() && entry.shortfalls.excuse_refusal() => return None,
             Err(_)
-                if entry.layout.is_none()
+                if entry.route().is_none()
                     && entry.tuning.pace.plan.is_some()
                     && entry.shortfalls.take_slack() =>
             {

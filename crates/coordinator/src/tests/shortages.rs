@@ -263,6 +263,14 @@ fn a_step_is_not_called_unplaceable_while_another_workspace_keeps_old_versions_o
     assert!(matches!(outcome, Err(Error::Placement(_))), "{outcome:?}");
 }
 
+fn fail_held_search(world: &mut World) {
+    let Some([Input::Planned(search)]) = world.plans.as_deref_mut() else { panic!("no search has begun") };
+    let Outcome::Plan(_, found, _) = &mut *search.outcome else { panic!("it is only a review") };
+    let error = adding("v", Tensor::scalar(0i64), 4).graph.blame(NodeId(0), "it does not fit");
+    *found = Err(Unplanned { error, for_now: false });
+    world.release_plans();
+}
+
 #[test]
 fn a_step_that_loses_its_plan_is_not_refused_because_no_better_one_was_found() {
     let (mut world, mut client) = started();
@@ -271,11 +279,7 @@ fn a_step_that_loses_its_plan_is_not_refused_because_no_better_one_was_found() {
     world.pass(seconds(10));
     world.plans = Some(Vec::new());
     world.run(&mut client, "beside the search").unwrap();
-    let Some([Input::Planned(search)]) = world.plans.as_deref_mut() else { panic!("no search has begun") };
-    let Outcome::Plan(_, found, _) = &mut *search.outcome else { panic!("it is only a review") };
-    let error = adding("v", Tensor::scalar(0i64), 4).graph.blame(NodeId(0), "it does not fit");
-    *found = Err(Unplanned { error, for_now: false });
-    world.release_plans();
+    fail_held_search(&mut world);
 
     world.take_launches();
     let call = world.submit(&mut client, "short of memory");
@@ -286,5 +290,17 @@ fn a_step_that_loses_its_plan_is_not_refused_because_no_better_one_was_found() {
     assert_eq!(world.plans.as_ref().map(Vec::len), Some(1), "{:?}", world.reply(&client, call));
     world.launches = None;
     world.release_plans();
+    number(world.wait(&client, call)).unwrap();
+}
+
+#[test]
+fn a_step_whose_plan_needs_a_cut_link_is_planned_with_slack_before_it_is_refused() {
+    let (mut world, mut client) = started();
+    world.plans = Some(Vec::new());
+    world.agents[PARAMETER].unreachable = vec![MachineId(1)];
+    world.pass(seconds(10));
+    let call = world.submit(&mut client, "without the link");
+    world.pass(seconds(1));
+    fail_held_search(&mut world);
     number(world.wait(&client, call)).unwrap();
 }
