@@ -66,6 +66,11 @@ impl Notice {
         self.is_tight
     }
 
+    /// Whether it is tight and sending, so that no read of its shards may begin.
+    pub fn needs_its_link(&self, now: Duration) -> bool {
+        self.is_tight && self.backlogs.values().any(|(at, _)| now - *at < BACKLOG_KEPT)
+    }
+
     /// Whether its shards can still arrive where they are going, and would be too late if they set out again.
     ///
     /// Rule: such shards keep their destinations, for as long as those may answer.

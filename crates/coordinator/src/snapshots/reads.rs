@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use stepwise_graph::{Sharding, Variable};
 use stepwise_ledger::saving::Cut;
+use stepwise_program::TaskId;
 use stepwise_protocol::client::{Error, Reply, SessionId, SnapshotId, VariableInfo};
 use stepwise_protocol::control::{Chore, ChoreOutput};
 use stepwise_protocol::coverage::Probe;
@@ -247,7 +248,11 @@ impl Snapshots {
                 cx.out.refuse(read.caller, Error::Invalid("the variable has been dropped".into()));
                 continue;
             };
-            if read.chore_batch.is_none() && shards_being_read >= SHARDS_BEING_READ {
+            let needs_its_link =
+                |home: &TaskId| cx.members.notice(home.machine).is_some_and(|it| it.needs_its_link(cx.now));
+            if read.chore_batch.is_none()
+                && (shards_being_read >= SHARDS_BEING_READ || entry.homes.iter().any(needs_its_link))
+            {
                 self.reads.under_way.push(read);
                 continue;
             }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use stepwise_graph::Constraint;
 use stepwise_program::{MachineId, Placer, TaskId};
-use stepwise_protocol::Incarnation;
 use stepwise_protocol::client::{CompiledId, Move, Reply, Request};
 use stepwise_protocol::control::{Backlog, Chore, Join, Report, UnfinishedCopy};
+use stepwise_protocol::{Incarnation, Rows};
 use stepwise_tensor::Tensor;
 
 use super::remedies::Job;
@@ -399,6 +399,40 @@ fn steps_go_on_during_a_notice_unless_the_shards_need_most_of_it() {
     world.release_passes(chosen);
     world.wait(&client, call).unwrap();
     expect_released(&mut world);
+}
+
+#[test]
+fn reads_wait_while_a_machine_needs_its_link_and_no_longer() {
+    for (share, arrives) in [(0.5, true), (0.9, true), (0.9, false)] {
+        let (mut world, mut client) = trained(3, 1);
+        let chosen = set_out(&mut world);
+        need(&mut world, share, seconds(1));
+        let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut client, Request::Pin) else { panic!() };
+        let call = world.send(&mut client, Request::Read(snapshot, "v".into(), Rows::Range(0..4)));
+        need(&mut world, share, seconds(1));
+        if share > 0.7 {
+            assert_eq!(world.reply(&client, call), None);
+            arrives.then(|| world.release_passes(chosen));
+            world.pass(seconds(3));
+        }
+        assert!(matches!(world.reply(&client, call), Some(Ok(Reply::Rows(_)))));
+    }
+}
+
+#[test]
+fn a_slow_spell_sends_no_shard_elsewhere_that_has_no_time_to_start_again() {
+    let (mut world, _) = trained(3, 1);
+    set_out(&mut world);
+    need(&mut world, 0.9, seconds(6));
+    for _ in 0..10 {
+        let time_left = seconds(60) - world.now;
+        world.report(
+            PARAMETER,
+            Report::Backlog(0, Backlog { unsent_bytes: 20_000_000, bytes_a_second: 250_000, time_left }),
+        );
+        world.pass(Backlog::EVERY);
+    }
+    assert!(holds(&world, PARAMETER));
 }
 
 #[test]
