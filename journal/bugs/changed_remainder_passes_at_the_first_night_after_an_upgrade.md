@@ -1,6 +1,6 @@
 # A changed remainder passes on the first night after an upgrade
 
-**Still open.** (wrong answer) Earlier releases recorded no hash for a table that is frozen or is looked up by a bare `ids % n`, and no offsets. So its first compile after the upgrade accepts a change of those, with at most a warning. Keep them as they were for that night.
+**Still open.** (wrong answer) Earlier releases recorded no hash for a table that is frozen or is looked up by a bare `ids % n`, a mask, floats or `one_hot`, and no offsets. So its first compile after the upgrade accepts a change of those, with at most a warning. Keep them as they were for that night.
 
 **Found** at `dd8ab6c7`, by the independent test pass on known bugs and review. It is what remains of [a changed count after an upgrade from 0.2](changed_hash_passes_at_the_first_night_after_an_upgrade.md).
 

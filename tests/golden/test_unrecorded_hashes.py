@@ -44,7 +44,14 @@ def test_it_is_refused_until_the_program_says_that_its_hash_is_unchanged(cluster
             look_up(session, ROWS, says=True)
 
 
-@pytest.mark.parametrize(("release", "hashed"), [("0.3.0-dd8ab6c7", sw.hash), ("0.2.0", abs)])
+@pytest.mark.parametrize(
+    ("release", "hashed"),
+    [
+        ("0.3.0-dd8ab6c7", sw.hash),
+        ("0.2.0", abs),
+        ("0.2.0", lambda it: sw.hash(it).astype("float64").astype("int64") & 127),
+    ],
+)
 def test_what_the_last_release_ran_without_a_record_needs_no_word(cluster, hashed):
     for workspace in "warm", "model":
         with pytest.warns(UserWarning, match="nothing records"):

@@ -212,6 +212,7 @@ def test_a_model_does_not_take_another_variable_for_its_weight():
         sw.onnx.load(model_of("g (float[1] x) => (float[1] y) <float[1] w = {1}> { y = Add(x, w) }"), g)
 
 
+@pytest.mark.parametrize("kind", ["PARAMETER", "BUFFER"])
 @pytest.mark.parametrize("is_warm", [False, True])
 @pytest.mark.parametrize(
     ("mark", "expected"),
@@ -222,11 +223,11 @@ def test_a_model_does_not_take_another_variable_for_its_weight():
     ],
 )
 @pytest.mark.filterwarnings("ignore:.*initializer")
-def test_a_modules_constants_are_always_those_of_the_file(mark, expected, is_warm):
+def test_a_modules_constants_are_always_those_of_the_file(mark, expected, is_warm, kind):
     def run(session, value, init=None):
         weights = f"<float[1] w = {{{value}}}, float[1] c = {{{value + 1}}}>"
         proto = model_of(f"g (float[1] x) => (float[1] y) {weights} {{ y = Sum(x, w, c) }}")
-        proto.graph.metadata_props.add(key=SIGNATURE, value=f"p_w: PARAMETER target='w'\nc_c: {mark}\n")
+        proto.graph.metadata_props.add(key=SIGNATURE, value=f"p_w: {kind} target='w'\nc_c: {mark}\n")
         return session.compile(sw.onnx.load(proto, sw.Graph(init=init))([0.0])).run().value
 
     with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:

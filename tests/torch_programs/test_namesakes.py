@@ -74,6 +74,17 @@ def test_a_tied_weight_is_not_started_afresh_under_another_name():
 
     with sw.serial() as session:
         read("a", "b", 7), session.save()
-        with pytest.raises(sw.GraphError, match="it is tied to 'a'"):
+        with pytest.raises(sw.GraphError, match=r"it is tied to 'a'.*and then drop 'a'"):
             read("b", "a")
         assert read("b", "a", sw.init.from_checkpoint(session.workspace, "a")) == read("b", "a") == 7
+
+
+@pytest.mark.parametrize("old", ["b", "b/keys"])
+def test_nor_trained_beside_an_old_variable_of_that_name(old):
+    (g := sw.Graph())._other_names["a"] = ["b"]
+    with sw.serial() as session:
+        session.read(weight := g.variable("a", ())), session.read(sw.Graph().variable(old, ()))
+        step = session.compile(updates=sw.optim.SGD().minimize(weight * 2))
+        with pytest.raises(sw.GraphError, match=f"drop.'{old}'"):
+            step.run()
+        session.drop(old), step.run()

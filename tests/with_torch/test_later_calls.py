@@ -230,8 +230,16 @@ def test_a_constant_buffer_that_is_assigned_is_followed(mask):
     np.testing.assert_allclose(sw.serial().compile(model(x)).run().value, module(x).detach(), atol=1e-5)
 
 
-def test_one_that_to_empty_has_replaced_must_get_its_values_back():
-    model = sw.torch.load(module := Masked("meta"), x := torch.ones(3, 4), sw.Graph())
+def test_so_is_one_that_is_set_through_its_data():
+    model = sw.torch.load(module := Masked(), x := torch.ones(3, 4), sw.Graph())
+    for change in lambda it: setattr(it, "data", it + 1), lambda it: it.data.mul_(2):
+        model(x), change(module.mask)
+        np.testing.assert_allclose(sw.serial().compile(model(x)).run().value, module(x).detach(), atol=1e-5)
+
+
+@pytest.mark.parametrize("device", ["meta", "cpu"])
+def test_one_that_to_empty_has_replaced_must_get_its_values_back(device):
+    model = sw.torch.load(module := Masked(device), x := torch.ones(3, 4), sw.Graph())
     module.to_empty(device="cpu").load_state_dict(model.state_dict(session := sw.serial()))
     module.mask.fill_(7)
     with pytest.raises(sw.torch.UnsupportedModel, match="to_empty"):

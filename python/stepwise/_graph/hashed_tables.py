@@ -92,7 +92,10 @@ class _Sources(NamedTuple):
 
 
 @exclusive
-def _sources(table: Variable, by_source: bool, through_hashes: bool, indirectly: bool = False) -> _Sources:
+def _sources(
+    table: Variable, by_source: bool, through_hashes: bool, indirectly: bool | None = None
+) -> _Sources:
+    """Unless it is told, it looks `indirectly` only if no other hash gives the rows."""
     graph, nodes = table.graph, table.graph._nodes
     names, columns = {nodes.value(it): name for name, it in graph.inputs.items()}, {}
     for data in graph._datasets:
@@ -113,9 +116,17 @@ def _sources(table: Variable, by_source: bool, through_hashes: bool, indirectly:
         return _Sources(has_hash, own | others, ranges | whole)
 
     # What comes indirectly is an earlier hash beside any that gives rows: older records have only those.
-    found = follow(indirectly)
-    is_whole = indirectly or any(not it.is_bare and it.buckets <= len(table) for _, it, _ in found.hashes)
-    return found if is_whole else follow(True)
+    found = follow(bool(indirectly))
+    return found if indirectly is not None or _gives_rows(table, found) else follow(True)
+
+
+def _gives_rows(table: Variable, found: _Sources) -> bool:
+    return any(not it.is_bare and it.buckets <= len(table) for _, it, _ in found.hashes)
+
+
+def is_directly_hashed(table: Variable) -> bool:
+    """Whether a hashed column or `sw.hash(x) % n` gives its rows, with no mask, floats or `one_hot`."""
+    return _gives_rows(table, _sources(table, False, False, False))
 
 
 def _features(table: Variable, by_source: bool) -> tuple[bool, set[tuple[str, Hash]]]:
@@ -138,7 +149,7 @@ def _earlier_hashes(table: Variable) -> list[Hash]:
     """Those that the table's own record lacks. One that fills the table grows with it, and has no count."""
 
     def found(through_hashes: bool, indirectly: bool) -> set[Hash]:
-        return {it for _, it, _ in _sources(table, False, through_hashes, indirectly).hashes}
+        return {it for _, it, _ in _sources(table, False, through_hashes, indirectly or None).hashes}
 
     if not (every := found(True, True)):
         return []

@@ -115,9 +115,7 @@ def _lacks_record(
         is_old = (
             name in variables and variables[name]._is_of_0_2 and name + hashed_tables.RECORD not in variables
         )
-    return is_old and any(
-        not it.is_bare and it.buckets <= len(table) for it in hashed_tables.hashes_of(table)[1]
-    )
+    return is_old and hashed_tables.is_directly_hashed(table)
 
 
 def _in_checkpoint(

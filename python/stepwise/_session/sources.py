@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stepwise._graph.origin import graph_error
+from stepwise._graph.tables import KEYS
 from stepwise._session.built import BuiltStep
 from stepwise.errors import CheckpointError, Denied, Error, InvalidRequest
 
@@ -130,8 +131,23 @@ def refuse_renamed(session: Session, built: BuiltStep) -> None:
                 f"variable {name!r}",
                 f"it is tied to {old!r}, under which the workspace has it, and would start afresh. Have the "
                 f"module make that layer first, or start this weight from sw.init.from_checkpoint("
-                f"{session.workspace!r}, {old!r}). To start afresh, call session.drop({old!r})",
+                f"{session.workspace!r}, {old!r}) and then drop {old!r}, which a server would load. To start "
+                f"afresh, only call session.drop({old!r})",
             )
+
+
+def refuse_stale_twins(session: Session, built: BuiltStep) -> None:
+    """Refuses to train a tied weight beside an old variable of another of its names."""
+    graph, trained = built.graph, {it.variable.name for it in built.trainings}
+    if graph is None or not (tied := graph._other_names.keys() & trained):
+        return
+    others = {it + part: name for name in tied for it in graph._other_names[name] for part in ("", KEYS)}
+    if stale := sorted(it.name for it in session.variables() if it.name in others):
+        raise graph_error(
+            f"variable {others[stale[0]]!r}",
+            f"the workspace also has {stale!s:.300}, from before the tie, which a server could load in its "
+            f"place. Call session.drop({stale[0]!r}), and so on for any others",
+        )
 
 
 def refuse_mixed(session: Session, built: BuiltStep) -> None:

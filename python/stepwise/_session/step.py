@@ -105,6 +105,7 @@ class Variant:
         for check in () if self.built.graph is None else self.built.graph._compile_checks:
             check(session, self.built, answer)
         sources.refuse_mixed(session, self.built)
+        sources.refuse_stale_twins(session, self.built)
         unused = [it for it in answer.unused_initializers if not self._expects(session, it)]
         self.unchecked = None
         if unused:

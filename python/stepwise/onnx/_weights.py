@@ -25,6 +25,8 @@ def parameters(proto: ModelProto, arrays: Mapping[str, np.ndarray]) -> set[str]:
         sources = _folded_from(proto)
         if found := {name for name in floats if marked & {name, *sources.get(name, ())}}:
             return found
+    else:
+        floats = {name: floats[name] for name in floats.keys() - constants(proto, floats)}
     norms = [node for node in walk(proto.graph.node) if node.op_type == "BatchNormalization"]
     statistics = {name for node in norms for name in node.input[3:]}
     return {name for name, x in floats.items() if x.ndim and np.isfinite(x).all()} - statistics

@@ -127,6 +127,7 @@ class Model:
         )
         with self._halves.widened():
             self._declare(shards, init, prefix, keyed)
+        self._tracer.note_memory()
         shapes = {name: tuple(it.tensor.shape) for it in self._tracer.weights.values() for name in it.names}
         self._by_key = _keyed.ByKey(self.keyed, shapes)
         seed = zlib.crc32(prefix.encode()) << 32 ^ seed

@@ -11,11 +11,13 @@ import contextvars
 import functools
 import inspect
 import itertools
+import zlib
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import torch
+from torch.multiprocessing.reductions import StorageWeakRef
 
 import stepwise as sw
 from stepwise._graph import dtypes, replicas
@@ -70,6 +72,7 @@ class Tracer:
             if not it.tensor.is_meta and not set(it.names) & set(given)
         }
         """Those that may be taken for constants, since no program changes them."""
+        self._memory_seen: dict[str, StorageWeakRef] = {}
         self._folded: set[str] = set()
         """Those that calls have taken for constants."""
         self._compared: set[tuple[bool, ...]] = set()
@@ -125,10 +128,13 @@ class Tracer:
         olds = {name: self.weights[name].tensor for name in held}
         # A table by key that is being served has another kind.
         new = {name: it for name, it in held.items() if it is not olds[name] and type(it) is type(olds[name])}
-        if any(olds[name].is_meta and not it.is_meta for name, it in new.items()):
+        memory = self._memory()
+        if memory and all(it != self._memory_seen.get(name) for name, it in memory.items()):
             constants = self._foldable & new.keys()
             if lost := sorted(it for it in constants if not torch.equal(new[it].cpu(), olds[it].cpu())):
-                reason = f"the buffers {lost!s:.300} are not persistent, and to_empty has taken their values"
+                reason = (
+                    f"the buffers {lost!s:.300} are not persistent, and to_empty or a cast has changed them"
+                )
                 raise UnsupportedModel(
                     [f"{reason}: put those back, since the module's results depend on them"]
                 )
@@ -136,11 +142,21 @@ class Tracer:
             fits = not tensor.is_meta if name in self._foldable else tensor.shape == olds[name].shape
             if fits:
                 self.weights[name] = self.weights[name]._replace(tensor=tensor)
+        self._memory_seen = memory
 
-    def _tracked(self) -> list[tuple[bool, int | None]]:
-        """A program has its constants' values in it, so it does not fit other tensors."""
+    def _memory(self) -> dict[str, StorageWeakRef]:
+        """That of each parameter. If all have other memory, the whole module has been cast or emptied."""
+        plain = (it for it in self._module.named_parameters() if it[1].layout == torch.strided)
+        return {name: StorageWeakRef(it.untyped_storage()) for name, it in plain}
+
+    def note_memory(self) -> None:
+        """Call it once the module is as its owner left it."""
+        self._memory_seen = self._memory()
+
+    def _tracked(self) -> list[tuple[bool, Any]]:
+        """A program has its constants' values in it, and PyTorch counts no change through `.data`."""
         return [
-            (it.tensor.requires_grad, id(it.tensor) if name in self.unsaved else None)
+            (it.tensor.requires_grad, _digest(it.tensor) if name in self.unsaved else None)
             for name, it in self.weights.items()
         ]
 
@@ -368,3 +384,9 @@ def _with_varying_batch(spec: Spec) -> Spec:
 
 def _conformed(x: sw.Tensor, example: torch.Tensor | None, may_be_keys: bool) -> sw.Tensor:
     return x if example is None else conformed(x, np.dtype(dtype_name(example.dtype)), may_be_keys)
+
+
+def _digest(x: torch.Tensor) -> Any:
+    if x.is_meta or x.layout != torch.strided:
+        return None
+    return x.shape, x.dtype, zlib.crc32(to_array(x.detach().contiguous().reshape(-1).view(torch.uint8)).data)
