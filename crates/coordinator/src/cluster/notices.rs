@@ -13,6 +13,8 @@ const JUDGED_AFTER: Duration = Duration::from_secs(2);
 const LATE_FOR: Duration = Duration::from_secs(2);
 /// A task that has reported no backlog for this long is taken to have none.
 const BACKLOG_KEPT: Duration = Duration::from_secs(2);
+/// Pieces are confirmed in bursts, so what a link can do is judged over about this long.
+const RATE_AVERAGED: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub(crate) struct Notice {
@@ -21,7 +23,9 @@ pub(crate) struct Notice {
     /// When the last task to begin sending did so, and what all had yet to send then.
     began: (Duration, f64),
     is_tight: bool,
-    /// The most that the tasks have sent in a second.
+    /// What the tasks have lately sent in a second, and when that was reckoned.
+    steady_rate: (f64, Duration),
+    /// The most that this has been.
     best_rate: f64,
     /// Whether its shards had set out before it last joined. Nobody knows then how much there was to send at first.
     was_interrupted: bool,
@@ -49,24 +53,30 @@ impl Notice {
         self.is_tight |= passed >= JUDGED_AFTER && sent - gained > UNDONE_SHARE * sent;
         self.is_tight |= !is_first && unsent > Backlog::TIGHT_SHARE * sendable;
         // A destination that is silent for a moment says nothing of what the link can do.
-        self.best_rate = self.best_rate.max(rate);
+        let (steady, reckoned_at) = self.steady_rate;
+        let weight =
+            if is_first { 1.0 } else { (now - reckoned_at).div_duration_f64(RATE_AVERAGED).min(1.0) };
+        self.steady_rate = (steady + weight * (rate - steady), now);
+        self.best_rate = self.best_rate.max(self.steady_rate.0);
         let at_best = self.best_rate * backlog.time_left.as_secs_f64();
-        self.is_committed = unsent <= at_best && (self.was_interrupted || self.began.1 > at_best);
+        // The machine's own link may be what is slow, so much that has arrived is given up only with time to spare.
+        let allowed = if gained > unsent { Backlog::TIGHT_SHARE * at_best } else { at_best };
+        self.is_committed = unsent <= at_best && (self.was_interrupted || self.began.1 > allowed);
         self.late = (unsent > sendable && !self.is_committed)
             .then(|| (self.late.map_or(now, |(first, _)| first), now));
     }
 
     /// Its shards had set out before it last joined, and steps may have been held back already.
     pub fn note_interruption(&mut self) {
-        (self.is_tight, self.was_interrupted, self.is_committed) = (true, true, true);
+        (self.was_interrupted, self.is_committed) = (true, true);
     }
 
     /// Whether steps must neither use its link nor change its rows any more. That lasts, since one step can change them all.
     pub fn is_tight(&self) -> bool {
-        self.is_tight
+        self.is_tight || self.was_interrupted
     }
 
-    /// Whether it is tight and sending, so that no read of its shards may begin.
+    /// Whether it is sending and has been seen to be short of time, so that no read of its shards may begin.
     pub fn needs_its_link(&self, now: Duration) -> bool {
         self.is_tight && self.backlogs.values().any(|(at, _)| now - *at < BACKLOG_KEPT)
     }

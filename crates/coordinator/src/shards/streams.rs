@@ -279,10 +279,12 @@ impl Shards {
 
     pub(super) fn open_stream(&mut self, cx: &mut Context, shard: ShardId, to: TaskId, danger: Danger) {
         let entry = &cx.metadata(self.id).catalog[&shard.variable];
-        // A doomed shard's spare copy was made before that machine's notice came, so it should outlast the home.
+        // A doomed shard's newer copy was begun before that machine's notice came, so it should outlast the home.
         let spare = entry.holders(shard.index).skip(entry.copies as usize).last();
-        let spare = spare.filter(|&task| danger == Danger::Doomed && self.is_sound(cx, shard, task));
-        let from = spare.unwrap_or(entry.homes[shard.index as usize]);
+        let (home, made_at) =
+            (entry.homes[shard.index as usize], |task| self.states.made_at.get(&(shard, task)));
+        let is_better = |&task: &TaskId| self.is_sound(cx, shard, task) && made_at(task) >= made_at(home);
+        let from = spare.filter(|_| danger == Danger::Doomed).filter(is_better).unwrap_or(home);
         let bytes = entry.declaration.shard_bytes(shard.index);
         tracing::debug!(variable = entry.name(), shard.index, to = cx.task_name(to), "copying a shard");
         let link = PlanId(cx.fresh_id());

@@ -423,12 +423,15 @@ fn reads_wait_while_a_machine_needs_its_link_and_no_longer() {
 fn a_slow_spell_sends_no_shard_elsewhere_that_has_no_time_to_start_again() {
     let (mut world, _) = trained(3, 1);
     set_out(&mut world);
-    need(&mut world, 0.9, seconds(6));
+    // At its best rate it could just start again.
+    need(&mut world, 0.75, seconds(1));
+    let burst = Backlog { unsent_bytes: 25_000_000, bytes_a_second: 3_000_000, time_left: seconds(37) };
+    world.report(PARAMETER, Report::Backlog(0, burst));
     for _ in 0..10 {
         let time_left = seconds(60) - world.now;
         world.report(
             PARAMETER,
-            Report::Backlog(0, Backlog { unsent_bytes: 20_000_000, bytes_a_second: 250_000, time_left }),
+            Report::Backlog(0, Backlog { unsent_bytes: 13_000_000, bytes_a_second: 250_000, time_left }),
         );
         world.pass(Backlog::EVERY);
     }
