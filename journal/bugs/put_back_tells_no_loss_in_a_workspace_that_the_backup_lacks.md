@@ -8,6 +8,8 @@
 
 **Fix.** The drop rolls the workspace back to step 0, if every checkpoint is damaged and no shard has anything that a step wrote. To roll back unasked would empty a workspace that a later backup can bring back.
 
-**What is left.** If another variable still has its rows, the drop is an ordinary one, and the steps stand. A finished loop is not run again for a variable that is dropped after it, with or without a fault.
+**What is left.** If another variable still has its rows, the drop is an ordinary one, and the steps stand. [A finished loop then still counts as done](finished_loop_saves_first_values_in_place_of_its_lost_final_save.md).
+
+**Cost.** The same rollback follows a drop when the only checkpoint's parts are missing for any other reason. It is told.
 
 **Test.** `a_workspace_that_the_backup_lacks_tells_its_loss_once_a_lost_variable_is_dropped`, in the coordinator's `tests/repairs/going_back.rs`.

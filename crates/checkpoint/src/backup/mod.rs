@@ -55,6 +55,8 @@ pub struct Backup {
     vanished: Option<String>,
     /// These count as missing.
     damaged: Damaged,
+    /// Whether it is the store itself, whose cluster may have a save's parts there and have yet to write its manifest.
+    is_in_use: bool,
 }
 
 /// The files that have been found damaged, each with what is wrong with it.
@@ -94,13 +96,13 @@ impl Store {
 impl Backup {
     /// Lists a backup, and reads its manifests.
     pub async fn open(store: &Store) -> Result<Self> {
-        Self::open_stems(store, None, Damaged::new()).await
+        Self::open_stems(store, None, Damaged::new(), false).await
     }
 
     /// The same for just one of its workspaces.
     pub async fn open_workspace(store: &Store, workspace: &str) -> Result<Self> {
         let backup =
-            Self::open_stems(store, Some(&manifest::stem_of_name(workspace)), Damaged::new()).await?;
+            Self::open_stems(store, Some(&manifest::stem_of_name(workspace)), Damaged::new(), false).await?;
         backup.require(&backup.findings, false)?;
         if backup.manifests.last().is_none_or(|(newest, _)| newest.is_tombstone) {
             return Err(StoreError::Invalid(format!("{} has no workspace '{workspace}'", store.location())));
@@ -108,7 +110,12 @@ impl Backup {
         Ok(backup)
     }
 
-    async fn open_stems(store: &Store, only: Option<&str>, damaged: Damaged) -> Result<Self> {
+    async fn open_stems(
+        store: &Store,
+        only: Option<&str>,
+        damaged: Damaged,
+        is_in_use: bool,
+    ) -> Result<Self> {
         let store = &store.insisting();
         let (source, identity) = match store.shown().await? {
             Shown::Sound(identity) => (store.expecting(Some(identity)), identity),
@@ -142,6 +149,7 @@ impl Backup {
             findings,
             vanished: None,
             damaged,
+            is_in_use,
         };
         let range_tombstone = backup.range_tombstone(by_stem.get(RANGE_TOMBSTONES)).await?;
         for (_, names) in by_stem.iter().filter(|(stem, _)| only.is_none_or(|only| only == *stem)) {
@@ -307,12 +315,16 @@ impl Backup {
     }
 
     /// Rule: a save's part is copied only if it can be checked. A log that knows of a later save would trust it by its name.
+    /// In the store itself that save may be under way, and named. So its parts stay there, unless they are cut short.
     fn leave_out_unknown_parts(&mut self, newest: &Metadata) {
         for (_, part) in newest.needed_parts() {
             if let Some(need @ None) = self.files.get_mut(&part.path) {
                 *need =
                     Some(Need { workspace: newest.name.clone(), part: Some(part.clone()), is_vital: false });
             }
+        }
+        if self.is_in_use {
+            return;
         }
         let parts = manifest::parts_of(&newest.folder);
         let unknown = self.files.range(parts.clone()..).take_while(|(path, _)| path.starts_with(&parts));

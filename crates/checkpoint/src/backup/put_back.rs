@@ -13,7 +13,7 @@ use stepwise_protocol::{LifeId, StoreIdentity};
 use super::clean::{Lives, OF_A_LIFE, Successors};
 use super::copy::last_fence;
 use super::identity_file::IdentityFile;
-use super::{Backup, COPIES_AT_ONCE, Copied, Findings};
+use super::{Backup, COPIES_AT_ONCE, Copied, Damaged, Findings};
 use crate::identity::{self, REPLACED, Shown, VACANT};
 use crate::{Result, Store, StoreError};
 
@@ -114,10 +114,11 @@ impl Backup {
             Shown::Sound(held) => file.revise(&identity::encode_unfinished(Some(held))).await?,
             _ => {}
         }
-        let mut latest = Self::open(store).await?;
+        let open = || Self::open_stems(store, None, Damaged::new(), true);
+        let mut latest = open().await?;
         for _ in 1..MOST_LISTINGS {
             if latest.vanished.is_some() {
-                latest = Self::open(store).await?;
+                latest = open().await?;
             }
         }
         let findings = latest.copy_last(&target, &mut copied, must_be_whole).await?;
@@ -141,7 +142,7 @@ impl Backup {
             if must_be_whole || findings.flaws == self.findings.flaws || self.vanished.is_some() {
                 return Ok(findings);
             }
-            let again = Self::open_stems(&self.source.in_life(None), None, damaged).await?;
+            let again = Self::open_stems(&self.source.in_life(None), None, damaged, self.is_in_use).await?;
             if again.identity != self.identity {
                 return Ok(findings);
             }
