@@ -62,7 +62,9 @@ def review(session: Session, name: str, own: State, model: Model) -> Heritage:
         return Heritage(origin.token, is_unknown=True)
     if origin.is_whole and mark_of(own) in (0, origin.mark):
         # Any other weight may be new, or may have been trained by the dataset's own record.
-        is_mixed = origin.mark and not brought >= model.trained
+        others = {tag_of(held.get(it)) for it in model.trained - brought}
+        marks = {mark_of(State.read(session, folder_of(name, it), held)) for it in others}
+        is_mixed = (origin.mark and others) or marks - {0, mark_of(copy)}
         # If it trains only new weights, they may be a head that goes on or a student that needs every file.
         is_apart = is_mixed or (model.trained and brought.isdisjoint(model.trained))
         return Heritage(origin.token, rival=copy) if is_apart else Heritage(origin.token, state=copy)

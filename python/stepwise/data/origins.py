@@ -157,6 +157,8 @@ class _Arrival:
         self._session, self._graph, variables = session, graph, session.variables()
         self.held: Held = {it.name: it.provenance for it in variables}
         self._datasets = datasets_in(variables) | {data.name for data in graph._datasets}
+        self._tags = set[int]()
+        """Those of the checkpoints that it has noted, whose weights are not held yet."""
 
     def _is_whole(self, source: _Source, coming: list[str]) -> bool:
         """Whether these variables are the first of a model that comes whole from the source."""
@@ -209,6 +211,7 @@ class _Arrival:
                 self._set(name, origin._replace(record=record, copy=copy))
             elif is_whole and last and (record, copy) != (last.record, last.copy):
                 self._set(name, Origin(record=Record.UNKNOWN))
+        self._tags.add(tag)
         return is_whole
 
     def _is_spare(self, name: str, tag: int, coming: list[str], has_record: bool) -> bool:
@@ -232,9 +235,9 @@ class _Arrival:
             self._set(name, Origin(mark=mark_of(own)))
 
     def _stands(self, name: str, origin: Origin) -> bool:
-        """Whether the workspace still has any of its weights."""
+        """Whether the workspace still has any of its weights, or is about to."""
         tags = {origin.tag, *([tag_of(forked)] if (forked := self.held.get(f"{name}/origin")) else [])}
-        return any(tag_of(it) in tags for it in set(self._models().values()))
+        return origin.tag in self._tags or any(tag_of(it) in tags for it in set(self._models().values()))
 
     def _copy_record(self, source: _Source, name: str, tag: int) -> tuple[int, int]:
         """Copies what the source's weights have read, which it may only have inherited itself."""
@@ -254,7 +257,8 @@ class _Arrival:
             return Record.COPIED, tag
         if last.copy == tag:
             return Record.UNKNOWN, 0
-        if not last.is_whole or mark_of(own) not in (0, last.mark):
+        # Other weights there may have been trained by the source's own record.
+        if not last.is_whole or mark_of(own):
             is_same = last.record == Record.COPIED and self._mark_in(source, name, last.copy) == last.mark
             return (Record.COPIED, tag) if is_same else (Record.UNKNOWN, 0)
         if last.record == Record.COPIED:
@@ -288,7 +292,7 @@ class _Arrival:
         self._drop(f"{name}/origin")
         self._make({f"{name}/origin": ((len(origin),), np.array(origin._replace(token=token), np.int64))})
         # The meanings of a source's columns matter for as long as its weights are here.
-        tags = {origin.tag, origin.copy} | {
+        tags = {origin.tag, origin.copy, *self._tags} | {
             tag_of(at) for it, at in self.held.items() if "/inherited/" not in it
         }
         for copied in filter(
