@@ -77,3 +77,7 @@ We ran the newest 1,100 cluster, client and launch tests while a tracer held the
 | The generated test on tight tasks, in 2 seeds of 5 | It asked for every second copy at one moment. A machine that is suspected is no standby until it has caught up | It waits for them |
 | Small saves that straggle, in 3 runs of 10 | The first save's delays take 21.5 s of its 25, and every stall was added to those | Its delays end 21.5 s after it began |
 | A long step beside new copies, in 2 runs of 10 | Each suspicion restarts the step too, and those faults add up | If it fails and the leader has logged such a fault, it starts afresh, at most three times |
+| A signal that reached a program twice | [A bug](bugs/launcher_repeats_a_signal_if_its_witness_is_slow.md) | It is fixed |
+| A dense step that loses a machine | It too looked for every second copy at one moment | It waits for them |
+| Seed 92 on tight tasks | [A bug](bugs/delayed_dense_step_that_only_just_fits_is_refused_when_planned_again.md), in a second form | It is fixed |
+| An interrupted command that never ended | While its main thread was held the signal went to another, which ends no `time.sleep` | The program sleeps 10 ms at a time |

@@ -13,3 +13,5 @@
 **Test.** `a_step_that_loses_its_plan_is_not_refused_because_no_better_one_was_found` and the next, in the coordinator's `tests/shortages.rs`. Seed 92 then passed 15 runs in 15. With each machine frozen in turn, 4 runs in 8 were refused before the second change, and none in 30 after it.
 
 **Cost.** One more search before such a step is refused.
+
+**What is left.** In 2 of those 30 runs the step raised `StepFailed` for `task_memory`, after a frozen machine had come back. It needed 15 MB of 18.5, beside 7 MB of old versions that stayed through 12 tries and 17 s. They may be an earlier step's replaced values, which would make the task seem crowded, so that the step is not planned again. That was not traced. The same order of freezes then passed 21 times, so no test shows it, and seed 92 is not among the generated test's usual seeds.

@@ -28,7 +28,8 @@ session = sw.connect(os.environ["STEPWISE_ADDRESS"], "job")
 session.write(sw.Graph().variable("w", ()), 1.0)
 try:
     print("training", flush=True)
-    time.sleep(600)
+    while True:
+        time.sleep(0.01)  # A signal that goes to another thread ends no sleep.
 except KeyboardInterrupt:
     time.sleep(1)
     session.save()
