@@ -69,6 +69,7 @@ def test_columns_come_and_go_and_each_is_then_held_to_its_rows():
         ([[0, 10, 20], [0, 20], [0, 20, 30]], [0, 20, 30, 10]),
         ([[0, 10], [0, 10, 20], [0, 20]], [0, 30]),
         ([[0, 10, 20], [0, 20], [0, 10, 20]], [0, 40, 20]),
+        ([[0, 10], [0, 10, 20], [0, 20]], [0, 10]),
     ],
 )
 def test_each_night_is_held_to_the_last_and_to_the_order_of_all(nights, wrong):
@@ -77,6 +78,13 @@ def test_each_night_is_held_to_the_last_and_to_the_order_of_all(nights, wrong):
             use(session, offsets)
         with refused():
             use(session, wrong)
+
+
+def test_a_scorer_is_held_to_the_last_offsets_of_its_width():
+    with sw.serial() as session:
+        use(session, [0, 10, 20, 30]), use(session, [0, 20, 30])
+        with refused():
+            use(session, [0, 10, 20], trains=False)
 
 
 def test_a_scorer_may_have_more_columns_of_one_feature():

@@ -226,8 +226,15 @@ class Masked(nn.Linear):
 def test_a_constant_buffer_that_is_assigned_is_followed(mask):
     model = sw.torch.load(module := Masked(), x := torch.ones(3, 4), sw.Graph())
     model(x)
-    module.mask = torch.tensor(mask)
+    module.mask = torch.tensor(mask).repeat_interleave(2)[::2]
     np.testing.assert_allclose(sw.serial().compile(model(x)).run().value, module(x).detach(), atol=1e-5)
+
+
+def test_a_module_that_has_moved_to_the_meta_device_keeps_its_constants():
+    model = sw.torch.load(module := Masked(), x := torch.ones(3, 4), sw.Graph())
+    expected = module(x).detach()
+    module.to("meta")
+    np.testing.assert_allclose(sw.serial().compile(model(x)).run().value, expected, atol=1e-5)
 
 
 def test_so_is_one_that_is_set_through_its_data():

@@ -24,6 +24,7 @@ from stepwise._fit.batches import is_indexed, length_of
 from stepwise._fit.curves import Curves
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor
+from stepwise._graph.variable import Variable
 from stepwise._session import evaluations
 from stepwise._session.base import Session
 from stepwise._session.built import build_step
@@ -225,13 +226,21 @@ class _Scoring:
         if self._source is None:
             self._source = self._find(session.save() if wanted is None else wanted)
         session._fork_into(fork, self._source)
+        if constants := self._constants():
+            fork.compile([it[np.zeros(0, np.int64)] if it.ndim else it for it in constants])
         return self._source
+
+    def _constants(self) -> list[Variable]:
+        """The variables that it reads, and whose values are the program's own, whatever a checkpoint has."""
+        if (graph := self._step._plain.built.graph) is None:
+            return []
+        return [graph.variables[it] for it in sorted(self._read & graph._warm_starts.unsteady)]
 
     def _find(self, wanted: Checkpoint | str) -> Checkpoint:
         """A variable that the checkpoint lacks would be evaluated at its first value."""
         session, name = self._step.session, wanted if isinstance(wanted, str) else wanted.id
         checkpoint, saved = session._contents(session.workspace, name, session._owner)
-        if missing := sorted(self._read - {it.name for it in saved}):
+        if missing := sorted(self._read - {it.name for it in saved} - {it.name for it in self._constants()}):
             raise CheckpointError(f"the checkpoint {name!r} lacks {missing}, which the step reads")
         return checkpoint
 

@@ -69,10 +69,12 @@ class Offsets:
         earlier, is_news = [_by_feature(it) for it in kept], False
         for feature, now in _by_feature(self.ranges).items():
             history = [it[feature] for it in earlier if feature in it]
-            # Columns may have gone and others come since the older ones. A scorer may be of any.
-            rivals = history[-1:] if self.is_kept else history
+            # Columns may have come and gone since the older ones. A scorer of another width may be of any.
+            is_as_wide = bool(history) and history[-1][0].width == now[0].width
+            rivals = history[-1:] if self.is_kept or is_as_wide else history
             fits = any(_agree(it, now, self.is_kept) for it in rivals)
-            if history and now not in history and not (fits and all(_keep_order(it, now) for it in history)):
+            is_known = not history or (now in history and not is_as_wide)
+            if not (is_known or (fits and all(_keep_order(it, now) for it in history))):
                 raise graph_error(
                     f"variable {self.table.name!r}",
                     f"its rows are for other offsets of {self._words[feature]!r:.80}, which had the rows "

@@ -19,6 +19,7 @@ from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import emit
 from stepwise._ops.base import spec
 from stepwise.onnx._bags import with_bags_pooled
+from stepwise.onnx._constants import Constant
 from stepwise.onnx._hoisting import with_weights_hoisted
 from stepwise.onnx._scalars import refuse_trained, refuse_trained_in_step
 from stepwise.onnx._support import UnsupportedModel, survey
@@ -257,6 +258,10 @@ class Model:
             )
             if name in self._fixed:
                 graph._warm_starts.unsteady.add(self._names[name])
+                constant = Constant(variables[name], self._prefix + name, x)
+                graph._update_guards.append(constant.guard)
+                graph._write_checks.append(constant.refuse_writes)
+                graph._compile_checks.append(constant.refuse_older)
             variables[name]._refusal = NEEDS_WORD if self._needs_word else None
         return variables
 

@@ -130,7 +130,7 @@ class Tracer:
         new = {name: it for name, it in held.items() if it is not olds[name] and type(it) is type(olds[name])}
         memory = self._memory()
         if memory and all(it != self._memory_seen.get(name) for name, it in memory.items()):
-            constants = self._foldable & new.keys()
+            constants = [it for it in self._foldable & new.keys() if not new[it].is_meta]
             if lost := sorted(it for it in constants if not torch.equal(new[it].cpu(), olds[it].cpu())):
                 reason = (
                     f"the buffers {lost!s:.300} are not persistent, and to_empty or a cast has changed them"
@@ -389,4 +389,4 @@ def _conformed(x: sw.Tensor, example: torch.Tensor | None, may_be_keys: bool) ->
 def _digest(x: torch.Tensor) -> Any:
     if x.is_meta or x.layout != torch.strided:
         return None
-    return x.shape, x.dtype, zlib.crc32(to_array(x.detach().contiguous().reshape(-1).view(torch.uint8)).data)
+    return x.shape, x.dtype, zlib.crc32(to_array(x.float() if x.dtype == torch.bfloat16 else x).tobytes())
