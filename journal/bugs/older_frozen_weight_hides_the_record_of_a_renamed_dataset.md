@@ -8,6 +8,6 @@
 
 **Fix.** The weights that a compile is about to make count as held, and the records are compared.
 
-In 1,500 such histories, rows are now trained on twice in one case only: a lone weight comes by `from_checkpoint` into a new model, whose dataset has another name. That is how a pretrained table is taken, so it was left.
+One case was left in those histories: a lone weight that came by `from_checkpoint` into a new model, whose dataset had another name, was trained on its source's files again. Under the same name that was refused, and now it is under any. No row was then trained on twice in 600 histories.
 
-**Test.** `test_a_weight_from_an_older_night_never_hides_the_models_record`, in `tests/cluster/test_data_untrained_weights.py`.
+**Test.** `test_a_weight_from_an_older_night_never_hides_the_models_record` and the next, in `tests/cluster/test_data_untrained_weights.py`.

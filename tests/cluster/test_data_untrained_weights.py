@@ -76,3 +76,10 @@ def test_a_weight_from_an_older_night_never_hides_the_models_record(tmp_path, na
         else:
             with pytest.raises(sw.InvalidRequest, match=r"another dataset's name|made apart"):
                 count_days(session, *night)
+
+
+def test_a_lone_weight_is_not_trained_again_on_its_sources_files_under_a_new_name(tmp_path):
+    with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
+        count_days(monday, tmp_path, 0, None)
+        with pytest.raises(sw.InvalidRequest, match="another dataset's name"):
+            count_days(tuesday, tmp_path, 1, None, "renamed", table=sw.init.from_checkpoint("monday"))

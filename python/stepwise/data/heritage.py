@@ -56,7 +56,7 @@ def review(session: Session, name: str, own: State, model: Model) -> Heritage:
         return found._replace(token=origin.token if origin and model.trained else 0)
     copy = _read(session, folder_of(name, origin.copy), held) if origin.record == Record.COPIED else None
     if origin.record == Record.EMPTY:
-        renamed = _copies(session, origin.tag, held) if origin.is_whole else ()
+        renamed = _copies(session, origin.tag, held)
         return Heritage(origin.token, is_cold=bool(origin.mark), renamed=renamed)
     if copy is None:
         return Heritage(origin.token, is_unknown=True)
