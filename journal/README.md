@@ -165,6 +165,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The leader's time and memory](the-leaders-time.md)
 - [One account of a task's memory](one-account-of-a-tasks-memory.md), and [the gaps in access that stay](gaps-in-access-that-stay.md)
 - [Calls that wait only for their own](calls-that-wait-only-for-their-own.md), [headway at the store](headway-at-the-store.md), and [what the bound covers](what-the-bound-covers.md)
+- [Resuming a copy](resuming-a-copy.md)
 - [Every batch reaches its callback](every-batch-reaches-its-callback.md)
 - [A bound for the streaming AUC](a-bound-for-the-streaming-auc.md)
 - [The checks, read again](the-checks-read-again.md), and [what the rules cost](cost-of-the-rules.md)

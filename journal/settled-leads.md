@@ -16,9 +16,24 @@ Each was seen once or only read in the code, and has since been tried. [Others h
 | Two exports at once to a folder with no locks | No bug. In 40 races the folder held one checkpoint whole, and just the exports of that one succeeded |
 | Two `store clean`s and a bare 412 | Reproduced and [fixed](bugs/two_cleanings_at_once_fail_with_a_bare_412.md) |
 | After `put-back --incomplete`, `store check` fails and a session gets `StepsLost` | No bug, in 8 runs. The store does lack its last save until a cluster has fallen back, and a lost name until that is released. The first session is told of the loss, and later ones read the older checkpoint |
-| `store copy` does not heed `store_bytes` | No bug. Like a save, it may take a user past the limit. The copy reads whole, and the next upload is refused by name. The guide now says so |
 | Checkpoint ids repeat between clusters under a delta's base check | No bug. The base is known by a digest of its values, and `test_models_that_differ_only_in_first_values_are_told_apart` has two clusters with the same ids |
 | A save after an eviction may write a whole shard | Only a cost, by reading: an evicted version counts more rows as changed, never fewer. The shard's property test, which mixes evictions and saves, checks that none is left out |
+| Dropped workspaces came back when the log was lost twice | Reproduced and [fixed](bugs/second_loss_of_the_log_undoes_drops.md) |
+| A damaged lone tombstone lets a put-back undo its drop | Reproduced and [fixed](bugs/put_back_undoes_a_drop_whose_tombstone_is_damaged_or_replaced.md), with a second case that needs no damage |
+| A copy beside a leader of `dd8ab6c7` opens empty | Reproduced, and [now refused](bugs/copy_opens_empty_beside_masters_of_an_earlier_release.md) |
+| A stale `.copying` mark makes `check` leave out a namesake's files | Reproduced and [fixed](bugs/mark_of_a_copy_excuses_a_namesakes_missing_manifest.md) |
+| The `put-back` of `dd8ab6c7` drops a copy's mark | Reproduced and [fixed](bugs/earlier_put_back_of_a_copy_costs_the_log.md) |
+| A killed copy is refused when run again | Reproduced and [fixed](bugs/killed_copy_is_refused_when_run_again.md) |
+| `copy` ignores `workspaces` and `store_bytes` | Reproduced and [fixed](bugs/copy_passes_its_owners_limits.md). We had first called the second no bug |
+| An erased workspace cannot be copied in once the cluster has started | Reproduced, and [open](bugs/erased_workspace_cannot_be_copied_in_once_the_cluster_has_started.md) |
+| `copy` exits with 1 though the job had opened the copy | Not reproduced in 120 races with no drop: it succeeded in just the 38 whose jobs had the copy. By the code, it also exits with 1 if the job has dropped the copy by then |
+| A name is refused while its tombstone is above the log's serial number | No bug. The name opened at once after each of three put-backs, two with no log. A leader's token is above those of all the drops that it knows |
+| Exports are refused while masters run on a replaced life | No bug. The error says to put the store back onto itself. That worked beside the running cluster, and the export then had its last save |
+| A backup that lacks its allowances passes `store check` | Reproduced, and [open](bugs/backup_without_its_allowances_passes_the_check.md) |
+| A workspace that the backup lacks altogether tells no loss | Reproduced and [fixed](bugs/put_back_tells_no_loss_in_a_workspace_that_the_backup_lacks.md) if it has nothing else. The rest is [open](bugs/finished_loop_saves_first_values_in_place_of_its_lost_final_save.md) |
+| After a fall-back, a later backup goes back to an old named checkpoint | No bug. That backup's newest has steps that were told as lost, so it is not gone back to unasked. The loss is told, and `restore` gave that newest one |
+| `named-backups` 1540019743 | The system was wrong, and is [fixed](bugs/save_retires_the_backups_checkpoint_too_soon.md). The check is unchanged |
+| `slow_saves` 9101 and 9102 | [The check was wrong](headway-at-the-store.md#the-judges-slow_saves), and is replaced. Both pass, in one run each |
 
 ## Steps, saves and loops
 
@@ -42,6 +57,12 @@ Each was seen once or only read in the code, and has since been tried. [Others h
 | A machine with the only sound copy is awaited without end | Open, with a test: [machine_with_the_only_sound_copy_is_awaited_without_end](bugs/machine_with_the_only_sound_copy_is_awaited_without_end.md) |
 | `fit` raised `StepsLost` after a relaunch with fewer masters | Not reproduced with `sw.local`: such a relaunch is refused. Other launchers were not tried |
 | A long read across two failovers fails | Not tried. By the code it starts again, and fails only once its undone short attempts and waits add up to the documented 20 s |
+| `grow` under a loss returns for any factor that divides the growth so far | Reproduced for hashed tables, fixed: [other_growth_passes_under_a_loss](bugs/other_growth_passes_under_a_loss.md) |
+| A resent `reshard` may run again once a later call has passed it | Reproduced, fixed: [resent_reshard_undoes_a_later_one](bugs/resent_reshard_undoes_a_later_one.md) |
+| Ctrl-C in `sw.evaluate` takes 25 s on a silent leader | Reproduced at three places, fixed: [ctrl_c_in_an_evaluation_waits_for_a_silent_leader](bugs/ctrl_c_in_an_evaluation_waits_for_a_silent_leader.md) |
+| A delayed loop of an unnamed run that is killed before its drain leaves its gradients pending | Reproduced, and no bug. An unnamed run cannot be resumed, and the rerun raises. `apply_pending` then gives the same weight as an unbroken loop, as does the rerun of a named run. docs/delay.md now says so |
+| `restore(c, shards=)` changes what a later plain `restore(c)` gives | No bug. A plain restore keeps the present number, as docs/checkpoints.md now says. In 300 random stories of saves, restores, reshards, growths and drops, a cluster and `sw.serial()` agreed on every count, the checkpoints' too. They differ in one refusal: only a cluster refuses `shards=` for a variable that has been dropped or grown since |
+| Needless `StepsLost`: a file arrives between a crash and its rerun; a crash as `fit` begins; one run name, and another session restores an earlier night | All three reproduced, and no bug. Each loss may have undone steps that are not this loop's, for which docs/promises.md has `fit` raise. After `acknowledge`, each row was trained on once. A run that restores the earlier night itself got no error |
 
 ## Drains, masters and launchers
 
@@ -60,6 +81,10 @@ Each was seen once or only read in the code, and has since been tried. [Others h
 | After Ctrl-C a background job keeps the cluster up | No longer. Two new rows in tests/launch/test_signals.py pass with no change |
 | `train \| tee log` loses its output after SIGTERM | [Fixed](bugs/signal_to_a_launcher_kills_the_rest_of_a_pipeline.md) |
 | `up` just after a SIGKILL finds its address in use | [Fixed](bugs/up_after_a_kill_finds_its_address_in_use.md) |
+| A new variable with two copies gets its standbys on the machine that has notice | [Fixed](bugs/new_standby_goes_to_a_machine_with_notice.md) |
+| A `move` of a shard that was 12 s into its rescue raised `Unavailable` | [Fixed](bugs/move_during_a_rescue_copies_from_the_leaving_machine.md) |
+| A repair beside a link of 1 Mbit/s left two shards on one copy for over 70 s | Reproduced, and [fixed](bugs/missing_copy_waits_for_a_slow_one.md) |
+| Another cluster's master may pass as a newcomer if it is in the command's list | Reproduced, and [fixed](bugs/master_of_another_cluster_is_added_if_it_is_in_the_list.md) |
 
 ## Memory
 
@@ -69,7 +94,7 @@ Each was seen once or only read in the code, and has since been tried. [Others h
 | A recovery is placed by the pending gradients at the crash | [Fixed](bugs/recovery_is_placed_by_the_pending_gradients_at_the_crash.md) |
 | With 256 descriptors, one user's sessions failed another's save | [Fixed](bugs/one_users_sessions_take_all_of_a_masters_files.md) |
 | Forks at once took a task to 1.4 times its limit | [Fixed](bugs/forks_at_once_take_a_task_past_its_memory.md) at 512 MiB. Small tasks still pass it by [the allowance for parts](bugs/saves_and_reads_take_a_full_task_past_its_memory.md) |
-| One user's steps evict into another's share of the disk | [Open](bugs/one_users_step_fills_anothers_share_of_the_disk.md) |
+| One user's steps evict into another's share of the disk | [Fixed](bugs/one_users_step_fills_anothers_share_of_the_disk.md) |
 | A standby stayed on a compute task after a restart | It repeats, and lasts: 1 of 30 copies, with 15 dense layers on tasks of 128 MiB. No parameter task has room for it and its writes by the leader's account, which is the documented rule. The shard has two copies throughout. A second search with the smaller estimate changed nothing, and was dropped |
 
 ## Datasets and access
@@ -81,6 +106,9 @@ Each was seen once or only read in the code, and has since been tried. [Others h
 | `sw.evaluate(checkpoint=)` compares columns with the live records | [Fixed](bugs/checkpoint_is_evaluated_by_the_live_record_of_columns.md) |
 | To reserve a name that another user has does nothing | By the code it takes the allowance from that user's workspace, and holds the name once that is dropped. The guide now says so |
 | `--encoding UTF-8` and a byte order mark, `.CSV.GZ`, `.csv.xz`, a header with no newline, a stray file beside `--renew` | Each was tried, and works |
+| Seven of 79 random datasets failed a check of order | No bug in the three that were kept: a window is never smaller than a replica's share of a batch, which the check did not know. Each row came once, and in its own batch. The reference now says so |
+| `session.export` and `stepwise convert` give poor errors for a bucket | [Fixed](bugs/bucket_is_taken_for_a_local_path.md) |
+| `hashed(n)` and then `hashed(n, ids="text")` passes | [Fixed](bugs/stated_form_of_ids_overrules_the_record.md) |
 
 ## Graphs and tables
 
@@ -101,3 +129,14 @@ Each was seen once or only read in the code, and has since been tried. [Others h
 | Two growths of one table at once drop each other's stand-ins | In six races the table grew once, with its values and no stand-in left. Three times one call raised the documented `CheckpointError` |
 | `load_weights` overwrites a buffer that a server has set | It puts in what training used, which is its purpose |
 | A module that adds a squeezed column to a regrouped sum is refused on one row | The first program was not kept. Twelve like it, with three masks and four columns, all give PyTorch's result on one row. `test_a_regrouped_sum_and_a_squeezed_column_take_one_row` keeps one |
+| A changed bare `x % [500, n]` passes the record of hashes | Reproduced and [fixed](bugs/changed_vector_of_remainders_passes.md) |
+| So does the `n` of `(x * k // n) & 511` | Reproduced. No broken promise: the record has counts, reserves and offsets, and no other arithmetic. The guide now says so |
+| `sw.torch.load` takes a plain variable of the same name | [Fixed](bugs/imported_model_takes_a_plain_variable_for_its_weight.md), for ONNX too |
+| A night that leaves a table by key frozen hands on no optimizer state | Reproduced. No bug: the rows and keys are handed on, and state that a source lacks begins afresh, as the guide says |
+| State that was made after a growth keeps its shape when an earlier checkpoint is restored | Reproduced, by key and hashed. No wrong answer: the restore resets it, a step of the old size is refused with its name and shape, and after growing again training matched a run with no restore |
+| A `StreamingAUC` named under a variable keeps its counts in a warm start | Reproduced and [fixed](bugs/metric_named_after_a_variable_keeps_its_counts.md) |
+| A dropped weight's successor gets its state and pending gradients | Reproduced, and not changed. `drop` removes one variable, and the guide drops the state by itself. The warning that advised a lone `drop` to start afresh, and `drop`'s docstring, now name the state |
+| A warm start is ignored if the variables began from another workspace | Read only. As the guide says: an initializer is used only if the variable does not exist |
+| Untying two weights starts the second afresh | Read only. It is a new variable, and the workspace records no ties. The guide now says so |
+| A saved TorchScript of a served table by key does not load | A loud limit, which the guide states |
+| Two training programs that alternate a matrix's width under one input name add an `offsets-N` at each compile | Seen by a tester, and not changed. Each is a few hundred bytes, and a drop of `NAME/hashed` clears them |

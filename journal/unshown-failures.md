@@ -4,17 +4,12 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 
 ## Checks that fail
 
-- The judge's `slow_saves` fails `bounded`, with seeds 9101 and 9102. Seven saves took 31 to 36 s, and two of those raised `OutcomeUnknown`. Each was queued behind saves that were confirmed meanwhile,
-  which [begins its wait afresh](headway-at-the-store.md). The scenario allows a flat 30 s. Neither was changed, and no run of an earlier commit was completed.
-- `named-backups` 1540019743 at `6ba64e06`: a name was refused for a checkpoint that a save had just retired, and that a backup then gave back. The refusal was true, but the judge excuses it only until the put-back ends.
+- `named-backups` 1600022285 at `cf36aad2`: a name was refused for a checkpoint that was no longer kept, and the judge found no cause.
 - `relapses` 410488174 at `f863f90e`: a step failed 15 s after a cut, and 25.1 s after the last commit ahead of it. That keeps the promise, but the judge of time allows 25.
 
-## During a notice
+## On tight tasks
 
-Neither lost a step, and each kept the agent for its whole notice.
-
-- A new variable with two copies gets its standbys on the machine that has notice, since only homes are checked.
-- A `move` of a shard that was 12 s into its rescue raised `Unavailable` after 24 s, in 2 runs of 2.
+- With a delay and `copies=2`, if dense weights and their pending gradients take over half of a parameter task's memory, a step that has run can raise `StepFailed` after a frozen machine has come back. That was seen in 2 runs of 30, and not traced ([more](bugs/delayed_dense_step_that_only_just_fits_is_refused_when_planned_again.md)).
 
 ## Late calls
 
