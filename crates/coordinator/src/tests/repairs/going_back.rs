@@ -14,7 +14,7 @@ use crate::StoreCall;
 use crate::tests::backups::lose_log_and_agents;
 use crate::tests::old_disks::{busy, resting};
 use crate::tests::world::backups::Store;
-use crate::tests::world::{PARAMETER, World, seconds, step};
+use crate::tests::world::{Client, PARAMETER, World, seconds, step};
 
 #[test]
 fn a_cluster_that_starts_on_a_backup_goes_back_to_it_and_says_so() {
@@ -91,12 +91,29 @@ fn a_workspace_that_the_backup_lacks_tells_its_loss_once_a_lost_variable_is_drop
     }
 }
 
-/// The store stops answering at each call in turn.
 #[test]
 fn no_save_retires_the_backups_checkpoint_before_it_is_found_whole() {
+    assert_eq!(calls_until_fallback_is_retired(resting), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: save_retires_a_backups_repair_for_a_moment")]
+fn nor_if_that_checkpoint_is_a_repair() {
+    let calls = calls_until_fallback_is_retired(|| {
+        let (mut world, client) = resting();
+        world.store.retain(|path, _| !path.contains("/parts/"));
+        world.pass(seconds(90));
+        assert!(world.ledger.workspaces.values().all(|it| it.metadata.base().unwrap().is_interim));
+        (world, client)
+    });
+    assert_eq!(calls, None, "known issue: save_retires_a_backups_repair_for_a_moment");
+}
+
+/// The store stops answering at each call in turn. The backup is taken at the `start`.
+fn calls_until_fallback_is_retired(start: fn() -> (World, Client)) -> Option<usize> {
     let mut has_met_case = false;
     for calls in 0..40 {
-        let (mut world, mut client) = resting();
+        let (mut world, mut client) = start();
         let backup = world.store.clone();
         world.settings.checkpoints_kept = 1;
         world.elect();
@@ -113,11 +130,14 @@ fn no_save_retires_the_backups_checkpoint_before_it_is_found_whole() {
         world.pass(seconds(3));
         let WorkspaceState { metadata, saving, .. } = world.ledger.workspaces.values().next().unwrap();
         if let Repair::Owed(Some(fallback)) = saving.repair() {
-            assert!(metadata.checkpoint(fallback.checkpoint).is_some(), "after {calls} calls");
+            if metadata.checkpoint(fallback.checkpoint).is_none() {
+                return Some(calls);
+            }
             has_met_case |= metadata.saved_step().0 == 3;
         }
     }
     assert!(has_met_case);
+    None
 }
 
 #[test]
