@@ -13,6 +13,8 @@ const JUDGED_AFTER: Duration = Duration::from_secs(2);
 const LATE_FOR: Duration = Duration::from_secs(2);
 /// A task that has reported no backlog for this long is taken to have none.
 const BACKLOG_KEPT: Duration = Duration::from_secs(2);
+/// Reads go on, even if steps do not, while it needs less than this share of the rest of its notice.
+const AMPLE_SHARE: f64 = 0.1;
 /// Pieces are confirmed in bursts, so what a link can do is judged over about this long.
 const RATE_AVERAGED: Duration = Duration::from_secs(4);
 
@@ -30,6 +32,7 @@ pub(crate) struct Notice {
     /// Whether its shards had set out before it last joined. Nobody knows then how much there was to send at first.
     was_interrupted: bool,
     is_committed: bool,
+    has_time_for_reads: bool,
     /// The first and the last of the reports by which the shards will be late, unless one since has said otherwise.
     late: Option<(Duration, Duration)>,
 }
@@ -62,6 +65,9 @@ impl Notice {
         // The machine's own link may be what is slow, so much that has arrived is given up only with time to spare.
         let allowed = if gained > unsent { Backlog::TIGHT_SHARE * at_best } else { at_best };
         self.is_committed = unsent <= at_best && (self.was_interrupted || self.began.1 > allowed);
+        // Once the rate is known, reads that have had to wait do not take the end of the notice either.
+        let may_have_time = self.has_time_for_reads || passed < RATE_AVERAGED;
+        self.has_time_for_reads = may_have_time && unsent < AMPLE_SHARE * at_best;
         self.late = (unsent > sendable && !self.is_committed)
             .then(|| (self.late.map_or(now, |(first, _)| first), now));
     }
@@ -78,7 +84,9 @@ impl Notice {
 
     /// Whether it is sending and has been seen to be short of time, so that no read of its shards may begin.
     pub fn needs_its_link(&self, now: Duration) -> bool {
-        self.is_tight && self.backlogs.values().any(|(at, _)| now - *at < BACKLOG_KEPT)
+        self.is_tight
+            && !self.has_time_for_reads
+            && self.backlogs.values().any(|(at, _)| now - *at < BACKLOG_KEPT)
     }
 
     /// Whether its shards can still arrive where they are going, and would be too late if they set out again.

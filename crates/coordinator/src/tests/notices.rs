@@ -420,6 +420,19 @@ fn reads_wait_while_a_machine_needs_its_link_and_no_longer() {
 }
 
 #[test]
+fn reads_go_on_beside_steps_that_wait_if_there_is_ample_time() {
+    let (mut world, mut client) = trained(3, 1);
+    set_out(&mut world);
+    send(&mut world, |_| 2.0, seconds(3));
+    let Ok(Reply::Pinned(snapshot, _)) = world.call(&mut client, Request::Pin) else { panic!() };
+    let read = world.send(&mut client, Request::Read(snapshot, "v".into(), Rows::Range(0..4)));
+    let step = world.submit(&mut client, "b");
+    send(&mut world, |_| 2.0, seconds(1));
+    assert!(matches!(world.reply(&client, read), Some(Ok(Reply::Rows(_)))));
+    assert_eq!(world.reply(&client, step), None);
+}
+
+#[test]
 fn a_slow_spell_sends_no_shard_elsewhere_that_has_no_time_to_start_again() {
     let (mut world, _) = trained(3, 1);
     set_out(&mut world);
