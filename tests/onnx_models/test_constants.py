@@ -42,7 +42,8 @@ def test_one_cannot_be_changed():
 
 def test_an_earlier_releases_variable_must_agree():
     with sw.serial("monday") as monday, sw.serial("tuesday") as tuesday:
-        as_the_last_release(monday, [1, 2])
+        # A moving average may have changed its last bits.
+        as_the_last_release(monday, [1, 2.000002])
         assert run(monday) == run(tuesday, sw.init.warm("monday")) == [1, 2]
         as_the_last_release(monday, [9, 9])
         with pytest.raises(sw.GraphError, match=r"drop\('c'\)"):

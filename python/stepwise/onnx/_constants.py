@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 _ADVICE = "make it a parameter or a persistent buffer of the module"
 # A moving average of equal numbers may be this far from them, as a share of their size.
 _ROUNDING = 1e-6
+# And this far after many steps of an earlier release, which let that add up.
+_DRIFT = 1e-4
 
 
 class Constant(NamedTuple):
@@ -54,7 +56,7 @@ class Constant(NamedTuple):
         if self.variable.name not in step.declared:
             return
         for value, remedy in self._older_values(session, step):
-            if not np.array_equal(value, self.value, equal_nan=True):
+            if value.shape != self.value.shape or not np.allclose(value, self.value, _DRIFT, 0, True):
                 raise graph_error(
                     "ONNX model",
                     f"the constant {self.old_name!r} has another value in the file than in an earlier "
