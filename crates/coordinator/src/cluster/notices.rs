@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_protocol::control::Backlog;
+use stepwise_protocol::{ShardId, WorkspaceId};
 
 /// Steps are held back if their writes have undone this share of what a machine has sent, since the pause will then never be shorter.
 const UNDONE_SHARE: f64 = 0.7;
@@ -29,8 +30,10 @@ pub(crate) struct Notice {
     steady_rate: (f64, Duration),
     /// The most that this has been.
     best_rate: f64,
-    /// Whether its shards had set out before it last joined. Nobody knows then how much there was to send at first.
+    /// Whether its shards had set out before it last joined.
     was_interrupted: bool,
+    /// The size of each shard that has set out. After an interruption, the tasks report only what is left of them.
+    pub shard_bytes: BTreeMap<(WorkspaceId, ShardId), u64>,
     is_committed: bool,
     has_time_for_reads: bool,
     /// The first and the last of the reports by which the shards will be late, unless one since has said otherwise.
@@ -64,7 +67,8 @@ impl Notice {
         let at_best = self.best_rate * backlog.time_left.as_secs_f64();
         // The machine's own link may be what is slow, so much that has arrived is given up only with time to spare.
         let allowed = if gained > unsent { Backlog::TIGHT_SHARE * at_best } else { at_best };
-        self.is_committed = unsent <= at_best && (self.was_interrupted || self.began.1 > allowed);
+        let whole = if self.was_interrupted { self.shard_bytes.values().sum::<u64>() as f64 } else { 0.0 };
+        self.is_committed = unsent <= at_best && self.began.1.max(whole) > allowed;
         // Once the rate is known, reads that have had to wait do not take the end of the notice either.
         let may_have_time = self.has_time_for_reads || passed < RATE_AVERAGED;
         self.has_time_for_reads = may_have_time && unsent < AMPLE_SHARE * at_best;
@@ -94,6 +98,10 @@ impl Notice {
     /// Rule: such shards keep their destinations, for as long as those may answer.
     pub fn is_committed(&self) -> bool {
         self.is_committed
+    }
+
+    pub fn was_interrupted(&self) -> bool {
+        self.was_interrupted
     }
 
     /// Whether its shards will not arrive in time even so.

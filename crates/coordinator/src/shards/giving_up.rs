@@ -74,7 +74,10 @@ impl Shards {
             // A doomed shard can move on from a machine that is leaving, and has only this chance to leave its own.
             let is_to_leaver = match notice_of(cx, stream) {
                 Some(notice) => {
-                    cx.members.notice(stream.to.machine).is_some() && !notice.is_committed() && has_choice()
+                    cx.members.notice(stream.to.machine).is_some()
+                        && !notice.is_committed()
+                        && !notice.was_interrupted()
+                        && has_choice()
                 }
                 None => cx.is_draining(stream.to.machine),
             };

@@ -307,6 +307,9 @@ impl Shards {
             }
         }
         cx.incoming.insert(id, (to, bytes));
+        if let Some(notice) = &mut cx.members.machines[from.machine.index()].notice {
+            notice.shard_bytes.insert((self.id, shard), bytes);
+        }
         let is_catching_up = cx.state(self.id).lagging.of(shard).iter().any(|copy| copy.task == to);
         let trial_bytes = (!is_catching_up && !self.streams.shuns(to.machine, cx.now)).then_some(bytes);
         self.streams.open.insert(

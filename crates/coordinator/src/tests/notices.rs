@@ -211,6 +211,22 @@ fn a_silent_destination_is_awaited_for_a_while_if_there_is_no_time_to_start_agai
 }
 
 #[test]
+fn a_new_leader_leaves_a_destination_that_slows_down_if_there_is_time_to_start_again() {
+    let (mut world, _) = trained(3, 1);
+    let chosen = set_out(&mut world);
+    elect_during_rescue(&mut world, chosen);
+    world.pass(seconds(1));
+    need(&mut world, 0.3, seconds(1));
+    for _ in 0..12 {
+        let slow =
+            Backlog { unsent_bytes: 10_000_000, bytes_a_second: 50_000, time_left: seconds(60) - world.now };
+        world.report(PARAMETER, Report::Backlog(0, slow));
+        world.pass(Backlog::EVERY);
+    }
+    assert!(is_receiving(&world, OTHER + THIRD - chosen));
+}
+
+#[test]
 fn a_new_leader_sends_a_shard_elsewhere_if_its_destination_has_gone() {
     let (mut world, _) = trained(3, 1);
     let chosen = set_out(&mut world);
@@ -430,6 +446,21 @@ fn reads_go_on_beside_steps_that_wait_if_there_is_ample_time() {
     send(&mut world, |_| 2.0, seconds(1));
     assert!(matches!(world.reply(&client, read), Some(Ok(Reply::Rows(_)))));
     assert_eq!(world.reply(&client, step), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: rescue_keeps_a_destination_that_has_become_slow")]
+fn a_shard_that_is_half_sent_leaves_a_crawling_destination_while_it_could_just_start_again() {
+    let (mut world, _) = trained(3, 1);
+    set_out(&mut world);
+    need(&mut world, 0.75, seconds(1));
+    for _ in 0..14 {
+        let crawl =
+            Backlog { unsent_bytes: 13_000_000, bytes_a_second: 50_000, time_left: seconds(60) - world.now };
+        world.report(PARAMETER, Report::Backlog(0, crawl));
+        world.pass(Backlog::EVERY);
+    }
+    assert!(!holds(&world, PARAMETER), "known issue: rescue_keeps_a_destination_that_has_become_slow");
 }
 
 #[test]
