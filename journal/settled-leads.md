@@ -30,7 +30,7 @@ Each was seen once or only read in the code, and has since been tried. [Others h
 | A name is refused while its tombstone is above the log's serial number | No bug. The name opened at once after each of three put-backs, two with no log. A leader's token is above those of all the drops that it knows |
 | Exports are refused while masters run on a replaced life | No bug. The error says to put the store back onto itself. That worked beside the running cluster, and the export then had its last save |
 | A backup that lacks its allowances passes `store check` | Reproduced, and [open](bugs/backup_without_its_allowances_passes_the_check.md) |
-| A workspace that the backup lacks altogether tells no loss | Reproduced and [fixed](bugs/put_back_tells_no_loss_in_a_workspace_that_the_backup_lacks.md) if it has nothing else. The rest is [open](bugs/finished_loop_saves_first_values_in_place_of_its_lost_final_save.md) |
+| A workspace that the backup lacks altogether tells no loss | Reproduced, and [open](bugs/finished_loop_saves_first_values_in_place_of_its_lost_final_save.md) |
 | After a fall-back, a later backup goes back to an old named checkpoint | No bug. That backup's newest has steps that were told as lost, so it is not gone back to unasked. The loss is told, and `restore` gave that newest one |
 | `named-backups` 1540019743 | The system was wrong, and is [fixed](bugs/save_retires_the_backups_checkpoint_too_soon.md). The check is unchanged |
 | `slow_saves` 9101 and 9102 | [The check was wrong](headway-at-the-store.md#the-judges-slow_saves), and is replaced. Both pass, in one run each |

@@ -347,11 +347,7 @@ impl Workspace {
             let Some((variable, _)) = cx.metadata(self.id).variable(name) else {
                 return Err(Error::Invalid(format!("there is no variable '{name}'")));
             };
-            self.give_up_lost_saves(cx, variable);
-            // That rollback may have taken it already.
-            if cx.metadata(self.id).catalog.contains_key(&variable) {
-                self.remove_variable(cx, variable, Edit::DropVariable);
-            }
+            self.remove_variable(cx, variable, Edit::DropVariable);
             self.note_removal(cx, session, caller);
         }
         self.confirm_removal(cx, caller)

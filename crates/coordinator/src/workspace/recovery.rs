@@ -3,17 +3,14 @@
 //! Any fault ends the epoch, which drops only uncommitted work. The loss of a shard's last copy is a rollback to a
 //! checkpoint, and so is a client's restore.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stepwise_ledger::catalog::{SavedVariable, suspended};
+use stepwise_ledger::catalog::suspended;
 use stepwise_ledger::change::{Edit, Horizon, RollBack, SessionsEdit};
 use stepwise_ledger::manifest::Serial;
-use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_protocol::client::{Error, Open};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::lost_steps::Doubt;
-use stepwise_protocol::{ShardId, VariableId};
 
 use super::Workspace;
 use crate::cluster::faults::{Fault, Suspect};
@@ -182,39 +179,6 @@ impl Workspace {
             self.begin_generation(
                 cx,
                 RollBack { checkpoint, generation, reason, exact: true, is_restore: false },
-            );
-        }
-    }
-
-    /// Goes back to the start before a variable is dropped whose saved rows are lost, if no shard or checkpoint has anything else.
-    ///
-    /// Rule: such a workspace is never emptied unasked, since a later backup may bring it back. The drop gives that up, and its steps must
-    /// then be told as lost, or they would count as done for the variables that are made afresh.
-    pub(super) fn give_up_lost_saves(&mut self, cx: &mut Context, dropped: VariableId) {
-        let WorkspaceState { metadata, saving, is_doubted, .. } = cx.state(self.id);
-        let saved = |id| metadata.base().and_then(|base| base.variables.get(&id));
-        let is_lost = metadata.checkpoints.iter().all(|it| saving.damage_in(it).is_some())
-            && saved(dropped).is_some_and(|it| !it.layers.is_empty());
-        if *is_doubted || !is_lost {
-            return;
-        }
-        let unloadable: BTreeSet<_> = self.shards.unloadable_shards(cx).collect();
-        let has_nothing = metadata.catalog.iter().all(|(&variable, entry)| {
-            (0..entry.homes.len() as u32).all(|index| {
-                let is_unsaved = |it: &SavedVariable| it.parts_for(entry.sharding().range(index)).is_empty();
-                unloadable.contains(&ShardId { variable, index })
-                    || entry.can_reload(index)
-                        && saved(variable).is_none_or(|it| it.layers.is_empty() || is_unsaved(it))
-            })
-        });
-        if has_nothing {
-            let reason = Some(
-                "the checkpoint store lacks every checkpoint, and a variable of them was dropped".into(),
-            );
-            let generation = metadata.generation().next();
-            self.begin_generation(
-                cx,
-                RollBack { checkpoint: None, generation, reason, exact: true, is_restore: false },
             );
         }
     }

@@ -64,34 +64,6 @@ fn the_steps_of_a_variable_whose_first_value_went_with_the_store_are_told_as_los
 }
 
 #[test]
-fn a_workspace_that_the_backup_lacks_tells_its_loss_once_a_lost_variable_is_dropped() {
-    for has_live_rows in [false, true] {
-        let mut world = World::new();
-        let backup = world.store.clone();
-        let mut client = world.client("run");
-        save_steps(&mut world, &mut client, &["a"]);
-        world.pass(seconds(15));
-        world.put_back(backup);
-        restart_everything(&mut world);
-        world.pass(seconds(10));
-        let mut client = world.client("run");
-        assert!(matches!(world.run(&mut client, "b"), Err(Error::Checkpoint(_))));
-        let mut kept = vec!["a"];
-        if has_live_rows {
-            compile(&mut world, &mut client, "other", Tensor::scalar(0i64), 4);
-            let Request::Submit(submit) = step("c", 1, 1) else { unreachable!() };
-            world.call(&mut client, Request::Submit(Submit { compiled: CompiledId(1), ..submit })).unwrap();
-            kept.push("c");
-        }
-        world.call(&mut client, Request::DropVariable("v".into())).unwrap();
-        let Ok(Reply::Losses(losses)) = world.call(&mut client, Request::Losses) else { panic!() };
-        assert_eq!(losses.is_empty(), has_live_rows, "{losses:?}");
-        kept.retain(|_| has_live_rows);
-        assert_eq!(world.history(&mut client), kept);
-    }
-}
-
-#[test]
 fn no_save_retires_the_backups_checkpoint_before_it_is_found_whole() {
     assert_eq!(calls_until_fallback_is_retired(resting), None);
 }
