@@ -4,7 +4,6 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 
 ## Checks that fail
 
-- `named-backups` 1600022285 at `cf36aad2`: a name was refused for a checkpoint that was no longer kept, and the judge found no cause.
 - `relapses` 410488174 at `f863f90e`: a step failed 15 s after a cut, and 25.1 s after the last commit ahead of it. That keeps the promise, but the judge of time allows 25.
 
 ## On tight tasks

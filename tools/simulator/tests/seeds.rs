@@ -336,6 +336,18 @@ fn a_save_behind_failing_steps_ends_in_time() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: save_ends_late_if_the_log_is_lost_while_the_store_fails")]
+fn a_save_ends_in_time_if_the_log_is_lost_while_the_store_fails() {
+    let summary = sweep(Upgrades.cases([1_610_010_105]), 1, |_| {});
+    let violations = format!("{:?}", summary.violations);
+    assert!(summary.violations.is_empty() || violations.contains("waited 32.1s"), "{violations}");
+    assert!(
+        summary.violations.is_empty(),
+        "known issue: save_ends_late_if_the_log_is_lost_while_the_store_fails"
+    );
+}
+
+#[test]
 fn a_slow_step_among_other_sessions_failing_steps_ends_in_time() {
     kept_promises(Relapses.cases([1_600_007_554]));
 }
