@@ -21,6 +21,7 @@ The new stream has a new id, so late pieces of the old one are ignored. If the s
 - A copy may be finished, and its leader gone before it has recorded that. So the receiver keeps it until an epoch lists it.
 - The old leader may have held steps back. One dense step under the new leader would mark every row again, so steps wait from the sender's first report.
 - A client repeats its `move` to the new leader. That must not send the shard elsewhere.
+- A stream that is refused between two passes is opened again under its id. Its first count must then be forgotten, or rows that never arrived would pass for sent. The property test found that.
 - The same leader may lose the leaving machine for a few seconds, and close the stream. So a rescue is kept then too.
 
 **What the test pass on this fix found.** Four more ways to start again, which one rule ends: [a rescue with no time to start again keeps its destination](bugs/rescue_leaves_its_destination_with_no_time_to_start_again.md).

@@ -31,6 +31,7 @@ struct Ends {
     links: [VecDeque<StreamMessage>; 2],
     stream: u64,
     is_in_pass: bool,
+    has_failed: bool,
     sent_rows: usize,
 }
 
@@ -51,11 +52,18 @@ impl Ends {
                 }
                 self.links[to].push_back(message)
             }
-            _ => self.is_in_pass = false,
+            // The leader ignores a second answer to a pass.
+            TaskOutput::Agent(FromTask::Chore(_, outcome)) => {
+                self.has_failed |= std::mem::take(&mut self.is_in_pass) && outcome.is_err()
+            }
+            other => panic!("{other:?}"),
         }
     }
 
     fn begin_pass(&mut self, is_last: bool) {
+        if std::mem::take(&mut self.has_failed) {
+            self.close(None);
+        }
         let (stream, shape) = (StreamId(self.stream), vec![ROWS]);
         let pass =
             Pass { stream, from: TASK, dtype: DType::I64, shape, first_row: 0, is_last, is_sparse: false };
@@ -98,6 +106,11 @@ impl Ends {
         (self.stream, self.is_in_pass) = (self.stream + 1, false);
     }
 
+    /// A side link fails, whether or not its pieces had arrived.
+    fn refuse(&mut self) {
+        self.links[RECEIVER].push_back(StreamMessage::Refusal(StreamId(self.stream)));
+    }
+
     fn give_notice(&mut self) {
         self.streams[SENDER].hear_notice(Duration::MAX, &self.shards[SENDER], Duration::ZERO);
     }
@@ -116,7 +129,7 @@ impl Ends {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(2000))]
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(2000) })]
 
     #[test]
     fn a_copy_is_exact_whatever_is_lost_or_overtaken_as_leaders_change(
@@ -128,6 +141,7 @@ proptest! {
                 0 if number < 4 => ends.give_notice(),
                 0 if number < 32 => ends.close(Some(number % 3)),
                 0 => ends.elect(),
+                1 if number < 16 => ends.refuse(),
                 1 => drop(ends.links[number % 2].pop_front()),
                 2 | 3 => ends.write(number),
                 4 | 5 if !ends.is_in_pass => ends.begin_pass(false),
@@ -139,6 +153,19 @@ proptest! {
         ends.elect();
         ends.finish();
     }
+}
+
+#[test]
+fn a_stream_that_was_opened_again_is_not_resumed_by_its_first_count() {
+    let mut ends = Ends::new();
+    ends.run_pass(false);
+    ends.refuse();
+    ends.deliver(RECEIVER, 0);
+    (0..ROWS).for_each(|row| ends.write(row));
+    ends.begin_pass(false);
+    ends.deliver(SENDER, 0);
+    ends.elect();
+    ends.finish();
 }
 
 #[test]

@@ -118,6 +118,8 @@ impl Streams {
         // Each pass over a sparse shard sends all of it.
         if !pass.is_sparse {
             let unbroken = (0..).zip(received).take_while(|(due, number)| due == number).count();
+            // A stream that is refused between two passes is opened again under its id, and its pieces are counted afresh.
+            resumes.retain(|(earlier, _)| *earlier != pass.stream);
             resumes.push((pass.stream, earlier_pieces + unbroken));
             self.unfinished.received.insert(shard, PartialCopy { value, progress: resumes, is_rescue });
         }
