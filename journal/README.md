@@ -169,7 +169,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Every batch reaches its callback](every-batch-reaches-its-callback.md)
 - [A bound for the streaming AUC](a-bound-for-the-streaming-auc.md)
 - [The checks, read again](the-checks-read-again.md), and [what the rules cost](cost-of-the-rules.md)
-- [The thirteenth check of the promises](promise-check-13.md), [the fourteenth](promise-check-14.md), [the fifteenth](promise-check-15.md), [failures that no test shows](unshown-failures.md), [the generated tests at length](generated-tests-at-length.md), and leads that are [settled](settled-leads.md) or [untried](untried-leads.md)
+- [The thirteenth check of the promises](promise-check-13.md), [the fourteenth](promise-check-14.md), [the fifteenth](promise-check-15.md), [the sixteenth](promise-check-16.md), [failures that no test shows](unshown-failures.md), [the generated tests at length](generated-tests-at-length.md), and leads that are [settled](settled-leads.md) or [untried](untried-leads.md)
 
 ## Bugs
 
