@@ -26,4 +26,4 @@ The new stream has a new id, so late pieces of the old one are ignored. If the s
 
 **What the test pass on this fix found.** Four more ways to start again, which one rule ends: [a rescue with no time to start again keeps its destination](bugs/rescue_leaves_its_destination_with_no_time_to_start_again.md).
 
-**Limits.** What no stream takes up is dropped after 15 s with a leader, or once a chore needs its room. A sparse shard is sent whole in every pass, so it gains nothing. A rescue whose destination dies, or whose link stays cut, still goes elsewhere, from the start, if another task has room.
+**Limits.** What no stream takes up is dropped after 15 s with a leader, or once a chore needs its room. A sparse shard is sent whole or not at all, so it gains nothing. A rescue whose destination dies, or whose link stays cut, still goes elsewhere, from the start, if another task has room.

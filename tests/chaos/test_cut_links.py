@@ -35,3 +35,9 @@ def test_a_large_read_does_not_unseat_a_leader_whose_own_link_is_thin(tmp_path, 
 
 def test_a_rescue_goes_on_from_where_it_was_under_the_next_leader(tmp_path):
     in_private_network("interrupted_rescue.py", tmp_path)
+
+
+def test_pending_gradients_that_do_not_change_cross_once(tmp_path):
+    in_private_network("rescued_pending_gradients.py", tmp_path)
+    # One more pass over the pending gradients adds two thirds.
+    assert float((tmp_path / "cluster/crossings").read_text()) < 1.4

@@ -24,12 +24,26 @@ pub(super) struct Unsent {
     taken: Bitmap,
     /// What a pass over a sparse shard sends, and its version unless it is partly written.
     packing: Option<(Tensor, Option<Version>)>,
+    /// The version of the last pass over a sparse shard, and how many rows of its packing that has sent.
+    packing_sent: (Option<Version>, usize),
+    /// The version of a sparse shard that the receiver has said it has whole, as of the start of this pass.
+    packing_received: Option<Version>,
 }
 
 impl Unsent {
     fn new(stream: StreamId, rows: Bitmap) -> Self {
         let (taken, starts) = (rows.cleared(), Vec::new());
-        Self { stream, rows, is_in_first_pass: true, earlier_batches: 0, starts, taken, packing: None }
+        Self {
+            stream,
+            rows,
+            is_in_first_pass: true,
+            earlier_batches: 0,
+            starts,
+            taken,
+            packing: None,
+            packing_sent: (None, 0),
+            packing_received: None,
+        }
     }
 
     /// What a receiver lacks that has had so many of the first batches, of a shard of this `length`.
@@ -79,6 +93,11 @@ impl Shard {
         Probe::CopyResumed.hit_if(self.unsent.is_some())
     }
 
+    /// Notes which version of a sparse shard the receiver has as a pass begins. If that is the newest, the pass is empty.
+    pub fn note_received(&mut self, stream: StreamId, version: Option<Version>) {
+        self.unsent.iter_mut().filter(|it| it.stream == stream).for_each(|it| it.packing_received = version);
+    }
+
     /// Stops marking rows for a stream, or for any.
     pub fn close_stream(&mut self, stream: Option<StreamId>) {
         self.unsent.take_if(|unsent| stream.is_none_or(|stream| stream == unsent.stream));
@@ -88,7 +107,10 @@ impl Shard {
     pub fn unsent_bytes(&self) -> usize {
         match (&self.unsent, &self.sparse_rows) {
             (None, _) => 0,
-            (Some(_), Some(_)) => self.value.bytes().len(),
+            (Some(Unsent { packing_sent: (version, rows), .. }), Some(_)) => {
+                let sent = if *version == Some(self.head) { *rows } else { 0 };
+                self.value.rows().saturating_sub(sent) * self.value.row_bytes()
+            }
             (Some(unsent), None) => unsent.rows.count(0..self.value.rows()) * self.value.row_bytes(),
         }
     }
@@ -98,12 +120,17 @@ impl Shard {
         let unsent = self.unsent.as_mut().filter(|unsent| unsent.stream == stream)?;
         let width = self.value.row_bytes();
         if self.sparse_rows.is_some() {
+            if start == 0 && !self.is_partly_written && unsent.packing_received == Some(self.head) {
+                let (rows, values, exact) =
+                    (Tensor::scalar(0i64), self.value.slice_rows(0..0), Some(self.head));
+                return Some(Ok(RowBatch { rows, values, next: None, exact, is_of_first_pass: false }));
+            }
             let newest = || (self.value.clone(), (!self.is_partly_written).then_some(self.head));
             let (packing, version) = unsent.packing.take().filter(|_| start > 0).unwrap_or_else(newest);
             let (length, end) = (packing.rows(), packing.rows().min(start + (bytes / width).max(1)));
             let (values, next) = (packing.slice_rows(start..end), (end < length).then_some(end));
             let exact = version.filter(|_| next.is_none());
-            unsent.packing = next.map(|_| (packing, version));
+            (unsent.packing, unsent.packing_sent) = (next.map(|_| (packing, version)), (version, end));
             let rows = Tensor::from_slice(&[1, 2], &[start as i64, length as i64]);
             return Some(rows.map(|rows| RowBatch { rows, values, next, exact, is_of_first_pass: false }));
         }

@@ -145,7 +145,8 @@ pub enum StreamMessage {
         begins_pass: bool,
         /// Whether this is the stream's first message.
         opens: bool,
-        /// The committed version that the receiver had before the stream, if it had any.
+        /// The committed version that the receiver had before the stream, if it had any. For a sparse shard, the version that the
+        /// last pass brought, which `dd8ab6c7` neither keeps nor names.
         base: Option<Version>,
         /// The interrupted streams that the receiver goes on from, and how many pieces of each had come without a gap, over all its passes.
         /// There are several if the later ones brought nothing, since the sender may never have heard of those.

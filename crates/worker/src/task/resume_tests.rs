@@ -8,7 +8,7 @@ use stepwise_graph::UpdateKind;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::Pass;
 use stepwise_protocol::{ChoreId, Epoch, ShardId, StreamId, Ticket, VariableId, Version, WorkspaceId};
-use stepwise_shard::Shard;
+use stepwise_shard::{Packing, Shard};
 use stepwise_tensor::{DType, Tensor};
 
 use super::TaskOutput;
@@ -33,6 +33,7 @@ struct Ends {
     is_in_pass: bool,
     has_failed: bool,
     sent_rows: usize,
+    is_sparse: bool,
 }
 
 impl Ends {
@@ -65,8 +66,15 @@ impl Ends {
             self.close(None);
         }
         let (stream, shape) = (StreamId(self.stream), vec![ROWS]);
-        let pass =
-            Pass { stream, from: TASK, dtype: DType::I64, shape, first_row: 0, is_last, is_sparse: false };
+        let pass = Pass {
+            stream,
+            from: TASK,
+            dtype: DType::I64,
+            shape,
+            first_row: 0,
+            is_last,
+            is_sparse: self.is_sparse,
+        };
         let version = self.shards[SENDER][&SHARD].head();
         let ask = self.streams[RECEIVER].begin_pass(SHARD, (pass, ChoreId(1), version), None);
         self.is_in_pass = true;
@@ -81,10 +89,19 @@ impl Ends {
     }
 
     fn write(&mut self, row: usize) {
+        self.update(UpdateKind::ScatterAdd, row);
+    }
+
+    fn assign(&mut self, row: usize) {
+        self.update(UpdateKind::ScatterAssign, row);
+    }
+
+    fn update(&mut self, kind: UpdateKind, row: usize) {
         let shard = self.shards[SENDER].get_mut(&SHARD).unwrap();
         let version = Version { epoch: Epoch(1), ticket: Ticket(shard.head().ticket.0 + 1) };
-        let mut inputs = [row as i64, 100].map(|x| Tensor::from_slice(&[1], &[x]).unwrap());
-        shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
+        let mut inputs =
+            [row as i64, version.ticket.0 as i64].map(|x| Tensor::from_slice(&[1], &[x]).unwrap());
+        shard.stage(version, &[kind], &mut inputs).unwrap();
     }
 
     /// The next leader's epoch does not list a copy that the last had not recorded.
@@ -204,6 +221,24 @@ fn a_stream_that_its_leader_has_closed_is_gone_on_from_only_during_a_notice() {
         ends.sent_rows = 0;
         ends.finish();
         assert_eq!(ends.sent_rows, if has_notice { 0 } else { ROWS });
+    }
+}
+
+#[test]
+fn a_sparse_shard_is_sent_again_only_if_it_has_changed() {
+    // A write may leave the packing as long as it was, or make it longer.
+    for written in [None, Some(3), Some(40)] {
+        let mut ends = Ends { is_sparse: true, ..Ends::default() };
+        let packing = Packing::empty(DType::I64, &[]).unwrap();
+        ends.shards[SENDER].insert(SHARD, Shard::sparse(0..ROWS, packing, Version::default()));
+        (0..20).for_each(|row| ends.assign(row));
+        ends.run_pass(false);
+        ends.sent_rows = 0;
+        ends.run_pass(false);
+        assert_eq!((ends.sent_rows, ends.shards[SENDER][&SHARD].unsent_bytes()), (0, 0));
+        written.into_iter().for_each(|row| ends.assign(row));
+        ends.finish();
+        assert_eq!(ends.sent_rows > 0, written.is_some());
     }
 }
 

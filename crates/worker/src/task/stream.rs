@@ -56,7 +56,8 @@ struct Outgoing {
 struct Incoming {
     shard: (WorkspaceId, ShardId),
     value: Tensor,
-    /// The version that `value` had when the stream began, if it began from a lagging copy.
+    /// The version that `value` had when the stream began, if it began from a lagging copy. For a sparse shard, the one that
+    /// the last pass brought.
     base: Option<Version>,
     /// How far the interrupted streams came that it goes on from, until a piece of its own has come.
     resumes: Vec<(StreamId, usize)>,
@@ -115,7 +116,7 @@ impl Streams {
         let Incoming {
             shard, value, mut resumes, earlier_pieces, is_rescue, pass: (pass, ..), received, ..
         } = incoming;
-        // Each pass over a sparse shard sends all of it.
+        // A pass over a sparse shard sends all of it, or nothing.
         if !pass.is_sparse {
             let unbroken = (0..).zip(received).take_while(|(due, number)| due == number).count();
             // A stream that is refused between two passes is opened again under its id, and its pieces are counted afresh.
@@ -183,7 +184,7 @@ impl Streams {
         let partial = self.unfinished.received.remove(&shard).filter(is_like);
         let (mut base, mut resumes, mut earlier_pieces, mut is_rescue) = (None, Vec::new(), 0, false);
         let value = match (self.incoming.remove(&stream), lagging.filter(fits), partial) {
-            _ if pass.is_sparse => Packing::empty(pass.dtype, &pass.shape[1..]),
+            (None, ..) if pass.is_sparse => Packing::empty(pass.dtype, &pass.shape[1..]),
             (Some(incoming), ..) => {
                 (base, earlier_pieces) = (incoming.base, incoming.earlier_pieces + incoming.received.len());
                 is_rescue = incoming.is_rescue;
@@ -250,6 +251,9 @@ impl Streams {
                 if !held.resume_stream(stream, &resumes) {
                     held.open_stream(stream, base);
                 }
+            }
+            if begins_pass {
+                held.note_received(stream, base);
             }
             self.next_pieces(held, (stream, from), now, most_bytes.min(MOST_PIECE_BYTES))
         });
@@ -322,7 +326,10 @@ impl Streams {
                 let ending = incoming.ending.take_if(|it| it.pieces == incoming.received.len());
                 let outcome = match (laid, ending) {
                     (Ok(()), None) => return Some(TaskOutput::Agent(incoming.ask(false))),
-                    (Ok(()), Some(_)) if !is_last => {
+                    (Ok(()), Some(ending)) if !is_last => {
+                        if incoming.pass.0.is_sparse {
+                            incoming.base = ending.exact.map(|(version, _)| version);
+                        }
                         return Some(TaskOutput::Agent(FromTask::Chore(chore, Ok(ChoreOutput::Copied))));
                     }
                     // Rule: a stale copy never answers. It becomes a shard only as the version that it equals.
