@@ -1,7 +1,7 @@
 # The promises, checked from outside: the sixteenth check
 
 A model that wrote none of the product ran 22 records and 63 probes at `040faed7`, from seed 550159. They shared eight cores of a very busy machine, whose load passed 200 on 32 cores. All ended, and none was run again.
-The open bugs are those of `0cad1417`, whose own [fix to a reopened stream](bugs/reopened_stream_is_resumed_by_its_first_count.md) came after this run.
+Two fixes to the copying of shards came after this run: for [a reopened stream](bugs/reopened_stream_is_resumed_by_its_first_count.md), and for [pending gradients](bugs/pending_gradients_cross_again_and_miss_a_notice.md). Another test pass ran 21 delayed jobs on them, among moves, drains and kills and beside agents of `dd8ab6c7`, and each ended with the serial bits.
 
 **No confirmed step or save was lost unannounced, and no answer was wrong,** in 242,375 calls with 472 faults, and in the probes' 1,153 checks. No new bug was found. One record broke a rule, for promises 63 and 144.
 
@@ -44,7 +44,7 @@ A promise counts at its full strength, so an open bug breaks it even where the g
 |---|---|---|
 | Broken (by a rule) | 63, 144 | The three calls above |
 | Broken (lost data) | 5, 13, 135, 139 | [A copy by hand is spoilt by requests under way](bugs/copy_by_hand_is_spoilt_by_requests_under_way.md) |
-| Broken (lost data) | 33, 241 | [Pending gradients miss a notice](bugs/pending_gradients_cross_again_and_miss_a_notice.md), and [a rescue keeps a slow destination](bugs/rescue_keeps_a_destination_that_has_become_slow.md) |
+| Broken (lost data) | 33, 241 | [A rescue keeps a slow destination](bugs/rescue_keeps_a_destination_that_has_become_slow.md) |
 | Broken (wrong answer) | 62, 63, 149 | [A finished loop saves first values](bugs/finished_loop_saves_first_values_in_place_of_its_lost_final_save.md) |
 | Broken (wrong answer) | 64, 155 | [Common rows are trained on again](bugs/common_rows_sorted_among_new_ones_are_trained_on_again.md) |
 | Broken (wrong answer) | 71, 226 | [An ONNX model's frozen weight trains](bugs/onnx_frozen_weight_trains_once_trainable_is_given.md) |

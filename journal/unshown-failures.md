@@ -12,7 +12,7 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 
 ## Late calls
 
-- Six small saves in 522 got `OutcomeUnknown` from [a store that only straggles](bugs/small_saves_fail_on_a_store_that_only_straggles.md), at a load of about 170. That was not traced.
+- Six small saves in 522 got `OutcomeUnknown` from [a store that only straggles](bugs/small_saves_fail_on_a_store_that_only_straggles.md), at a load of about 170. Ten in 653 did so in a later run, at a like load. Neither was traced.
 - On an overloaded machine, 24 calls ended after 30.0 to 35.5 s. Without the client's own pauses, one still took 30.2 s (turnover, seed 83; [the eighth check](promise-check-8.md)).
 
 ## Errors that a recorded bug may explain
