@@ -25,7 +25,7 @@ The simulator's older families never had a log of the released version. The fami
 |---|---|---|---|
 | The simulator, all families | `cf36aad2` | 40,000 seeds from 1600000000 | `named-backups` 1600022285 is [an open bug](bugs/save_retires_a_backups_repair_for_a_moment.md) |
 | | `a133a77c` | 40,000 from 1610000000 | `upgrades` 1610010105 is [an open bug](bugs/save_ends_late_if_the_log_is_lost_while_the_store_fails.md) |
-| | `040faed7` | 20,000 from 1620000000 | None |
+| | `040faed7` | 40,000 from 1620000000 | `flaky-stores` 1620034214 [still fails](unshown-failures.md) |
 | `scripts/remove-rules` | `0c44ef06` | 34 removals | All are noticed |
 | The known bugs' programs | `040faed7` | 343, at a load of up to 200 | 328 pass. Eight are [the older ones that no longer can](the-checks-read-again.md), three show open bugs, and two have not reached their case since their fixes. `small_saves_fail_on_a_store_that_only_straggles` [showed](unshown-failures.md#late-calls), and `listing_losses_exhausts_the_masters` did not end in 480 s |
 | `scripts/rehearse-upgrade` from `dd8ab6c7` | `040faed7` | 6,537 steps | None was lost, the longest pause was 0.4 s, and the end had the serial bits |

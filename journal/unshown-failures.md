@@ -4,6 +4,7 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 
 ## Checks that fail
 
+- `flaky-stores` 1620034214 at `93fd3a5b`: a save that was queued behind others was confirmed after 33.3 s, while the store was slow, hung and lost its mounts. Whether the system or the judge of time is wrong was not settled.
 - `relapses` 410488174 at `f863f90e`: a step failed 15 s after a cut, and 25.1 s after the last commit ahead of it. That keeps the promise, but the judge of time allows 25.
 
 ## On tight tasks
@@ -12,6 +13,7 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 
 ## Late calls
 
+- With 30,000 keys of 1,000 characters, each restore to and fro takes longer than the last: 22 s after six minutes of that, with 1.9 GB in the client and under 100 MB in each master. So the program `listing_losses_exhausts_the_masters` no longer ends in 480 s, where it took 39 s at `4fbad071`. `f19ea620` is as slow. The likely cause is that a restore now lists every loss.
 - Six small saves in 522 got `OutcomeUnknown` from [a store that only straggles](bugs/small_saves_fail_on_a_store_that_only_straggles.md), at a load of about 170. Ten in 653 did so in a later run, at a like load. Neither was traced.
 - On an overloaded machine, 24 calls ended after 30.0 to 35.5 s. Without the client's own pauses, one still took 30.2 s (turnover, seed 83; [the eighth check](promise-check-8.md)).
 
