@@ -29,7 +29,7 @@ pub struct Incompatible {
 impl Versions {
     /// This build's. `own` rises once in each release that changes any message. `oldest` stays at or below the `own` of the release
     /// before, unless an upgrade is to need a stop.
-    pub const OURS: Self = Self { oldest: 11, own: 13 };
+    pub const OURS: Self = Self { oldest: 11, own: 14 };
 
     /// From the oldest to its own.
     pub fn range(self) -> std::ops::RangeInclusive<u16> {

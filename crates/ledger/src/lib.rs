@@ -63,7 +63,7 @@ use self::workspace::WorkspaceState;
 
 /// The newest version of the masters' log that this build reads. It rises once in each release that changes the ledger or its
 /// changes. What a version adds may be recorded only once [`Ledger::log_version`] has reached it.
-pub const LOG_VERSION: u16 = 12;
+pub const LOG_VERSION: u16 = 13;
 
 /// The state that the masters' log builds. A snapshot is its serde form; a clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
