@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, GraphError};
-use stepwise_planner::Precedent;
-use stepwise_program::{Homes, MachineId, TaskId};
+use stepwise_program::{Homes, MachineId, Precedent, TaskId};
 use stepwise_protocol::client::{Allowance, BegunLoop, CallId, LoopState, SessionId, Subject};
 use stepwise_protocol::keeps::Fork;
 use stepwise_protocol::upload::UploadId;

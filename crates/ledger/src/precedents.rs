@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stepwise_planner::Precedent;
+use stepwise_program::Precedent;
 
 /// How many of a workspace's newest precedents the ledger keeps.
 const MOST_KEPT: usize = 32;

@@ -42,7 +42,7 @@ impl Plan {
         let (&root, _) = machines.iter().find(|(_, part)| part.parent.is_none()).expect("a plan has a root");
         let description =
             format!("{operations} operations as placed by the last leader, on {} machines.", machines.len());
-        let (forecast, model) = (precedent.forecast(), Model::without_jobs(most_in_flight).into());
+        let (forecast, model) = (Forecast::inherited(&precedent), Model::without_jobs(most_in_flight).into());
         Self {
             root,
             machines: machines.into_iter().map(|(machine, outline)| (machine, outline.into())).collect(),

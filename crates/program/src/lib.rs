@@ -4,11 +4,13 @@
 
 mod place;
 mod plan;
+mod precedent;
 mod program;
 mod takeover;
 
 pub use place::{MachineId, Place, TaskId, TaskSpec};
 pub use plan::{ExchangeForm, Homes, MachinePlan, Placer, Standbys};
+pub use precedent::{Choices, Precedent};
 pub use program::{
     Action, BagPart, BagSums, Bags, EdgeId, Instruction, OwnerRouting, Pooling, Program, REACH, Register,
     Routing, ShardRef, Slot, UploadRead,

@@ -3,7 +3,7 @@
 mod search;
 
 use stepwise_graph::GraphError;
-use stepwise_program::{Homes, Standbys};
+use stepwise_program::{Choices, Homes, Standbys};
 
 use crate::flow::Flow;
 use crate::links::Links;
@@ -11,9 +11,10 @@ use crate::lower::{self, Holders, Ownable};
 use crate::net::Net;
 use crate::partition::{self, Message};
 use crate::place::{self, Placement};
-use crate::precedent::Choices;
 use crate::threads::Threads;
-use crate::{Cluster, EarlierTasks, Model, Plan, Precedent, Request, Traffic, explain, memory, predict};
+use crate::{
+    Cluster, EarlierTasks, Forecast, Model, Plan, Precedent, Request, Traffic, explain, memory, predict,
+};
 
 /// What all of one step's drafts share.
 pub(crate) struct Drafter<'a> {
@@ -76,7 +77,7 @@ impl<'a> Drafter<'a> {
         let (placed, draft, judged) = self.choose(placed, precedent)?;
         let judge = || {
             let model = draft.model();
-            let forecast = precedent.map_or_else(|| model.forecast(self.cluster, costs), Precedent::forecast);
+            let forecast = precedent.map_or_else(|| model.forecast(self.cluster, costs), Forecast::inherited);
             (model, forecast)
         };
         let (Placed { placement, standbys, ownable }, Draft { choices, net, messages, order, .. }) =

@@ -1,12 +1,11 @@
 //! Chooses the form of a step's exchange, and how many machines its replicas use, by the forecasts of drafts.
 
 use stepwise_graph::GraphError;
-use stepwise_program::{ExchangeForm, Placer};
+use stepwise_program::{Choices, ExchangeForm, Placer};
 
 use super::{Draft, Drafter, Placed};
 use crate::lower::{Ends, Ownable};
 use crate::place::Placement;
-use crate::precedent::Choices;
 use crate::{Forecast, Model, Precedent};
 
 /// A striped exchange is chosen if a step should take no more than this share of a direct one's time.

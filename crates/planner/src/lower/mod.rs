@@ -31,14 +31,13 @@ use routers::Load;
 use rustc_hash::FxHashMap;
 use slices::Candidates;
 use stepwise_graph::{NodeId, Op, Pure, Value};
-use stepwise_program::{Action, ExchangeForm, MachineId, Place, Standbys, TaskId};
+use stepwise_program::{Action, Choices, ExchangeForm, MachineId, Place, Standbys, TaskId};
 use stepwise_tensor::Tensor;
 use variables::Writes;
 
 use crate::flow::{Flow, Layout};
 use crate::net::{Net, Size, WireId, Wires, Work};
 use crate::place::Placement;
-use crate::precedent::Choices;
 use crate::{Cluster, MemoryLimit};
 
 /// A tensor up to this size may wait for others to share a message, whatever made it.

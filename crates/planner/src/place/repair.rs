@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::NodeId;
 
-use stepwise_program::{Homes, TaskId};
+use stepwise_program::{Choices, Homes, TaskId};
 
 use super::constraints::Constraints;
 use super::{Placement, Room, choose_root, replicas};
 use crate::flow::Flow;
-use crate::precedent::Choices;
 use crate::{Cluster, Precedent};
 
 /// Gives `None` if the precedent does not suit the step or the cluster, and then a search has to find out why.
