@@ -394,6 +394,11 @@ impl PyStep {
         self.step.graph.nodes().len()
     }
 
+    /// As a client sends it, for tools that plan steps without a cluster.
+    fn encoded(&self) -> Vec<u8> {
+        stepwise_encoding::Encoding::Tagged.to_vec(&*self.step)
+    }
+
     /// Whether it has a loop, and so may never end.
     fn loops(&self) -> bool {
         self.step.loops()

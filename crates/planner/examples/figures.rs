@@ -1,0 +1,129 @@
+//! Prints what the plans of one step send and should take, a line for each placer. `scripts/plan-figures` gives it the benchmarks' steps.
+//!
+//! Its arguments are the step's file, a setting from [`setting`], and the placers.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use stepwise_encoding::Encoding;
+use stepwise_graph::{Step, TaskKind};
+use stepwise_planner::{Cluster, Costs, Plan, Request, Task};
+use stepwise_program::{Action, ExchangeForm, MachineId, Place, Placer, TaskId, TaskSpec};
+
+/// The shares of their time that the hosts of a crowded cloud were seen to steal.
+const STOLEN_SHARES: [f32; 11] = [0.17, 0.01, 0.45, 0.07, 0.33, 0.03, 0.56, 0.12, 0.24, 0.40, 0.02];
+
+fn main() {
+    let arguments = Vec::from_iter(std::env::args().skip(1));
+    let [file, name, placers @ ..] = &arguments[..] else { panic!("give a file, a setting and placers") };
+    let step: Step = Encoding::Tagged.read(&std::fs::read(file).unwrap()).unwrap();
+    let (cluster, costs) = setting(name);
+    for name in placers {
+        let request = Request {
+            step: &step,
+            cluster: &cluster,
+            homes: &vec![None; step.graph.variables().len()],
+            standbys: &[],
+            placer: placer(name),
+            costs: &costs,
+            memory_limit: &Default::default(),
+        };
+        let began = Instant::now();
+        match stepwise_planner::plan(&request) {
+            Ok((plan, _)) => println!("{name:8}{}", figures(&plan, began.elapsed().as_secs_f64())),
+            Err(error) => println!("{name:8}{error}"),
+        }
+    }
+}
+
+fn placer(name: &str) -> Placer {
+    match name {
+        "cost" => Placer::Cost,
+        "wide" => Placer::Wide,
+        "direct" => Placer::CostWith(ExchangeForm::Direct),
+        "striped" => Placer::CostWith(ExchangeForm::Striped),
+        "flat" => Placer::CostWith(ExchangeForm::Flat),
+        "nested" => Placer::CostWith(ExchangeForm::Nested),
+        _ => panic!("there is no placer {name}"),
+    }
+}
+
+fn setting(name: &str) -> (Cluster, Costs) {
+    let one_host = Costs { shared_cores: Some(32), ..Costs::default() };
+    let hosts = |cores, network_bytes_per_second| Costs {
+        network_bytes_per_second,
+        link_frame_seconds: 80e-6,
+        frame_latency_seconds: 1e-3,
+        machine_cores: Some(cores),
+        ..Costs::default()
+    };
+    let crowded = |costs| Costs { stolen_shares: STOLEN_SHARES.repeat(100), ..costs };
+    match name {
+        "solo" => (cluster(&[(1, 32, 32)]), one_host),
+        "box" => (cluster(&[(10, 8, 0), (50, 0, 8)]), one_host),
+        "60" => (cluster(&[(10, 8, 0), (50, 0, 8)]), hosts(4, 250e6)),
+        "60-crowded" => (cluster(&[(10, 8, 0), (50, 0, 8)]), crowded(hosts(4, 250e6))),
+        "60-gigabit" => (cluster(&[(10, 4, 0), (50, 0, 8)]), hosts(4, 125e6)),
+        "250" => (cluster(&[(50, 16, 0), (200, 0, 16)]), crowded(hosts(2, 250e6))),
+        "800" => (cluster(&[(160, 5, 0), (640, 0, 5)]), hosts(2, 250e6)),
+        _ => panic!("there is no setting {name}"),
+    }
+}
+
+/// From numbers of machines, each with so many parameter and compute tasks.
+fn cluster(kinds: &[(usize, usize, usize)]) -> Cluster {
+    let machines = kinds.iter().flat_map(|&(count, parameter, compute)| {
+        let tasks = [vec![TaskKind::Parameter; parameter], vec![TaskKind::Compute; compute]];
+        std::iter::repeat_n(tasks.concat(), count)
+    });
+    let task = |machine: u32, index, kind| Task {
+        id: TaskId { machine: MachineId(machine), index },
+        spec: TaskSpec { name: format!("{machine}-{index}"), kind, speed: 1.0, memory_bytes: 3444 << 20 },
+        used_bytes: 0,
+        load: 0.0,
+        spare: false,
+    };
+    let tasks = (0..)
+        .zip(machines)
+        .flat_map(|(machine, kinds)| (0..).zip(kinds).map(move |(index, kind)| task(machine, index, kind)));
+    Cluster { tasks: tasks.collect(), ..Cluster::default() }
+}
+
+/// A transfer that rides with another is no frame. The busiest machine's frames and bytes are those of one direction.
+fn figures(plan: &Plan, planning_seconds: f64) -> String {
+    let (mut transfers, mut messages, mut instructions) = (0, 0, 0);
+    let (mut frames, mut bytes) = (BTreeMap::new(), BTreeMap::new());
+    for (&from, part) in &plan.machines {
+        let programs = part.tasks.values().chain([&part.agent]);
+        for instruction in programs.flat_map(|program| &program.instructions) {
+            instructions += 1;
+            match instruction.action {
+                Action::Send { to: to @ Place::Agent(peer), edge } if peer != from => {
+                    transfers += 1;
+                    let rides = part.riders.iter().any(|rider| (rider.0, rider.1) == (to, edge));
+                    add(&mut frames, from, peer, u64::from(!rides));
+                }
+                Action::Send { .. } => messages += 1,
+                _ => {}
+            }
+        }
+        part.sent_bytes.iter().for_each(|(&to, &sent)| add(&mut bytes, from, to, sent));
+    }
+    let [(frames, most_frames), (bytes, most_bytes)] = [frames, bytes]
+        .map(|it| (it.values().sum::<u64>() / 2, it.into_values().max().unwrap_or(0)));
+    let forms = ["striped", "flat", "nested"].into_iter();
+    let form = forms.into_iter().find(|it| plan.description.contains(&format!("{it} exchange")));
+    format!(
+        "{:8}{:9}{transfers:10}{frames:7}{most_frames:8}{:9.1}{:9.2}{messages:9}{instructions:13}{planning_seconds:7.2}{:10.2}",
+        form.unwrap_or("direct"),
+        plan.machines.len(),
+        bytes as f64 / 1e6,
+        most_bytes as f64 / 1e6,
+        plan.forecast.seconds * 1e3,
+    )
+}
+
+/// Counts an amount at both ends of a link, by machine and whether it is sent.
+fn add(totals: &mut BTreeMap<(MachineId, bool), u64>, from: MachineId, to: MachineId, amount: u64) {
+    [(from, true), (to, false)].into_iter().for_each(|end| *totals.entry(end).or_default() += amount);
+}
