@@ -1,6 +1,7 @@
 //! Prints what the plans of one step send and should take, a line for each placer. `scripts/plan-figures` gives it the benchmarks' steps.
 //!
-//! Its arguments are the step's file, a setting from [`setting`], and the placers.
+//! Its arguments are the step's file, a setting from [`setting`], and the placers. With `EXPLAIN` set, it also prints all that
+//! `explain()` would.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -30,7 +31,17 @@ fn main() {
         };
         let began = Instant::now();
         match stepwise_planner::plan(&request) {
-            Ok((plan, _)) => println!("{name:8}{}", figures(&plan, began.elapsed().as_secs_f64())),
+            Ok((plan, _)) => {
+                println!("{name:8}{}", figures(&plan, began.elapsed().as_secs_f64()));
+                if std::env::var_os("EXPLAIN").is_some() {
+                    println!(
+                        "{}\n{}\n{}",
+                        plan.forecast.text,
+                        plan.description,
+                        plan.traffic.describe(&Default::default())
+                    );
+                }
+            }
             Err(error) => println!("{name:8}{error}"),
         }
     }
@@ -109,8 +120,8 @@ fn figures(plan: &Plan, planning_seconds: f64) -> String {
         }
         part.sent_bytes.iter().for_each(|(&to, &sent)| add(&mut bytes, from, to, sent));
     }
-    let [(frames, most_frames), (bytes, most_bytes)] = [frames, bytes]
-        .map(|it| (it.values().sum::<u64>() / 2, it.into_values().max().unwrap_or(0)));
+    let [(frames, most_frames), (bytes, most_bytes)] =
+        [frames, bytes].map(|it| (it.values().sum::<u64>() / 2, it.into_values().max().unwrap_or(0)));
     let forms = ["striped", "flat", "nested"].into_iter();
     let form = forms.into_iter().find(|it| plan.description.contains(&format!("{it} exchange")));
     format!(

@@ -113,8 +113,14 @@ pub(crate) fn ranges(lengths: impl IntoIterator<Item = usize>) -> Vec<Range<usiz
 
 /// Divides items into at most `parts` runs that differ in length by one at most.
 pub(crate) fn even_parts<T>(items: &[T], parts: usize) -> impl Iterator<Item = &[T]> {
-    let parts = parts.min(items.len());
-    (0..parts).map(move |part| &items[part * items.len() / parts..(part + 1) * items.len() / parts])
+    even_ranges(0..items.len(), parts).map(|part| &items[part])
+}
+
+/// The same for a range.
+pub(crate) fn even_ranges(whole: Range<usize>, parts: usize) -> impl Iterator<Item = Range<usize>> {
+    let parts = parts.min(whole.len());
+    let bound = move |part: usize| whole.start + part * whole.len() / parts;
+    (0..parts).map(move |part| bound(part)..bound(part + 1))
 }
 
 #[cfg(test)]

@@ -118,7 +118,7 @@ impl<'a> Drafter<'a> {
 
     fn draft_with(&self, placed: &Placed, choices: Choices, holders: Holders) -> Result<Draft, GraphError> {
         let (&Self { flow, cluster, links, .. }, costs) = (self, self.request.costs);
-        let mut net = lower::lower(
+        let net = lower::lower(
             flow,
             cluster,
             (&placed.placement, &placed.standbys),
@@ -126,10 +126,6 @@ impl<'a> Drafter<'a> {
             (choices, holders),
             self.request.memory_limit,
         );
-        let free_bytes = |task| cluster.position(task).map_or(0, |at| placed.placement.free_bytes[at]);
-        if holders == Holders::Help {
-            lower::delegate_to_tasks(&mut net, costs, free_bytes);
-        }
         let net = partition::insert_transfers(net, links, costs);
         let net = partition::mirror_writes(net, &placed.standbys, links, costs);
         let fit = || {

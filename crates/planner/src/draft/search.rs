@@ -4,7 +4,7 @@ use stepwise_graph::GraphError;
 use stepwise_program::{Choices, ExchangeForm, Placer};
 
 use super::{Draft, Drafter, Placed};
-use crate::lower::{Ends, Ownable};
+use crate::lower::{Breadth, Ownable};
 use crate::place::Placement;
 use crate::{Forecast, Model, Precedent};
 
@@ -75,7 +75,7 @@ impl Drafter<'_> {
             standbys: placed.standbys.clone(),
         });
         let is_vast = placed.ownable.forms().contains(&ExchangeForm::Striped)
-            && placed.ownable.ends().all(Ends::suit_stripes);
+            && placed.ownable.breadths().all(Breadth::suits_stripes);
         let with_choices = |placed: Placed| {
             let forms =
                 placed.ownable.forms().into_iter().filter(|&form| self.is_offered(&placed, form, is_vast));
@@ -102,7 +102,7 @@ impl Drafter<'_> {
             // Stripes put more bytes on the links that are the busiest already, unless relays have summed them first. Those are worth
             // their hops if steps overlap.
             ExchangeForm::Striped => {
-                let may_have_relays = self.flow.overlap > 1 || ownable.ends().any(Ends::need_relays);
+                let may_have_relays = self.flow.overlap > 1 || ownable.breadths().any(Breadth::needs_relays);
                 (!costs.has_slower_wire() || may_have_relays) && ownable.has_more_readers_than_holders()
             }
             ExchangeForm::Flat | ExchangeForm::Nested => has_links,
@@ -116,7 +116,7 @@ impl Drafter<'_> {
         forms: impl IntoIterator<Item = ExchangeForm>,
     ) -> Vec<Choices> {
         let is_open = self.request.costs.link_frame_seconds > 0.0
-            && placed.ownable.ends().any(|ends| ends.have_relays(true) && !ends.need_relays());
+            && placed.ownable.breadths().any(|it| it.has_relays(true) && !it.needs_relays());
         let both = forms
             .into_iter()
             .flat_map(|form| [false, true].map(|prefers_relays| Choices { form, prefers_relays }));

@@ -2,32 +2,24 @@
 
 mod along_shards;
 mod bags;
-mod delegate;
 mod exchange;
-mod gather;
 mod halves;
 mod keys;
 mod listed_rows;
 mod owners;
-mod products;
-mod relays;
-mod routers;
 mod sharded;
 mod slices;
 mod split;
-mod tasks;
+mod tokens;
 mod variables;
 
 use std::sync::Arc;
 
 use bags::Pools;
-pub(crate) use delegate::delegate_to_tasks;
-use exchange::Exchanges;
+pub(crate) use exchange::Breadth;
+use exchange::{Exchanges, Load, Trees};
 pub(crate) use owners::Ownable;
 use owners::Owners;
-use products::Makers;
-pub(crate) use relays::Ends;
-use routers::Load;
 use rustc_hash::FxHashMap;
 use slices::Candidates;
 use stepwise_graph::{NodeId, Op, Pure, Value};
@@ -59,7 +51,7 @@ pub(crate) fn lower(
     cluster: &Cluster,
     (placement, standbys): (&Placement, &[Standbys]),
     ownable: &Ownable,
-    (Choices { form, prefers_relays }, holders): (Choices, Holders),
+    (choices, holders): (Choices, Holders),
     limit: &MemoryLimit,
 ) -> Net {
     let mut lowering = Lowering {
@@ -68,7 +60,7 @@ pub(crate) fn lower(
         placement,
         standbys,
         holders,
-        prefers_relays,
+        choices,
         net: Net::new(limit.clone()),
         node: NodeId(0),
         gate: Wires::new(),
@@ -77,23 +69,23 @@ pub(crate) fn lower(
         collected: FxHashMap::default(),
         tokens: FxHashMap::default(),
         sites: choose_sites(flow, placement),
-        summed_bytes: gather::summed_bytes(flow),
+        summed_bytes: exchange::summed_bytes(flow),
         exchanges: Exchanges::default(),
         pools: Pools::default(),
         candidates: Candidates::default(),
         load: Load::of(flow, placement),
-        makers: Makers::new(placement, form, holders),
+        trees: Trees::default(),
         found_keys: FxHashMap::default(),
         writes: Writes::new(flow),
         owners: Owners::default(),
     };
     // Owners must have the ids of all of a table's lookups before they can serve any.
-    let has_owners = form != ExchangeForm::Direct;
+    let has_owners = choices.form != ExchangeForm::Direct;
     let nodes = flow.nodes().map(|(id, _)| id);
     let (first, rest): (Vec<_>, Vec<_>) = nodes.partition(|&id| has_owners && ownable.leads_to_ids(id));
     first.into_iter().for_each(|id| lowering.lower_node(id));
     if has_owners {
-        lowering.appoint_owners(ownable, form);
+        lowering.appoint_owners(ownable);
     }
     rest.into_iter().for_each(|id| lowering.lower_node(id));
     lowering.gate.clear();
@@ -125,7 +117,7 @@ struct Lowering<'a> {
     placement: &'a Placement,
     standbys: &'a [Standbys],
     holders: Holders,
-    prefers_relays: bool,
+    choices: Choices,
     net: Net,
     /// The node being lowered.
     node: NodeId,
@@ -142,7 +134,7 @@ struct Lowering<'a> {
     pools: Pools,
     candidates: Candidates,
     load: Load,
-    makers: Makers,
+    trees: Trees,
     /// By the variable of the buckets, and a shard's keys.
     found_keys: FxHashMap<(stepwise_graph::VariableRef, WireId), keys::Found>,
     writes: Writes,
@@ -337,11 +329,16 @@ impl Lowering<'_> {
         self.push(self.work(action, place, inputs), sizes, true)
     }
 
-    /// Adds one piece of the current node that passes over its inputs, and over some rows by their ids.
-    fn emit_pass(&mut self, action: Action, place: Place, inputs: Wires, sizes: &[Size], ids: u64) -> Wires {
+    /// One piece of the current node that passes over its inputs, and over some rows by their ids.
+    fn pass(&self, action: Action, place: Place, inputs: Wires, ids: u64) -> Work {
         let costs = self.flow.costs;
         let seconds = costs.touch(self.net.bytes(inputs.iter().copied())) + ids as f64 * costs.row_seconds;
-        self.push(Work { seconds, ..self.work(action, place, inputs) }, sizes.iter().copied(), true)
+        Work { seconds, ..self.work(action, place, inputs) }
+    }
+
+    /// Adds such a piece.
+    fn emit_pass(&mut self, action: Action, place: Place, inputs: Wires, sizes: &[Size], ids: u64) -> Wires {
+        self.push(self.pass(action, place, inputs, ids), sizes.iter().copied(), true)
     }
 
     fn size(&self, value: Value) -> Size {
@@ -364,6 +361,11 @@ impl Lowering<'_> {
 
     fn spread(&self) -> Arc<[TaskId]> {
         self.placement.spreads[self.node.index()].clone().expect("a node with replicas has a spread")
+    }
+
+    /// The task of the first thing to read the current node that has just one task.
+    fn user(&self) -> Option<TaskId> {
+        self.flow.readers(self.node).iter().find_map(|reader| self.placement.tasks[reader.index()])
     }
 
     /// The agent at which the current node's result is put together.

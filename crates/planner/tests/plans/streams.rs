@@ -80,7 +80,7 @@ fn of_random_graphs() {
 }
 
 #[test]
-fn of_a_table_with_three_levels_of_owners() {
+fn of_a_table_with_nested_owners_among_hundreds_of_machines() {
     let step = Ranker { towers: 260, shards: 40, rows: 20_000, hidden: 4, ..Ranker::FULL }.step();
     let placer = Placer::CostWith(ExchangeForm::Nested);
     let (plan, homes) = plan_with(&step, &cluster(40, 260, 1), placer, &Costs::default()).unwrap();

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stepwise_graph::{NodeId, Op, Pure, TensorType, UpdateKind, Value, VariableRef};
-use stepwise_program::TaskId;
+use stepwise_program::{ExchangeForm, TaskId};
 
-use super::nest::Nest;
 use crate::flow::{Flow, Layout};
-use crate::lower::routers::pooling_saves_bytes;
+use crate::lower::exchange::{MOST_PEERS, OWNERS_OF_MANY_MACHINES, pooling_saves_bytes};
 use crate::place::Placement;
+
+/// Beyond this many machines there is no flat exchange, since each owner would wait for too many frames.
+const MOST_MACHINES_FOR_ONE_LEVEL: usize = 64;
 
 /// Some variables whose rows are updated together, such as weights and their optimizer's state.
 pub(super) struct Family {
@@ -22,6 +24,25 @@ pub(super) struct Family {
     pub nodes: BTreeSet<NodeId>,
     /// The replicas' lookups, or the reads of whole variables that they use, or what rounds those to 16 bits.
     pub served: Vec<NodeId>,
+}
+
+impl Family {
+    /// How many machines its replicas are on.
+    pub fn machines(&self) -> usize {
+        count_machines(&self.spread)
+    }
+
+    pub fn can_have(&self, form: ExchangeForm) -> bool {
+        match form {
+            ExchangeForm::Direct | ExchangeForm::Striped => true,
+            ExchangeForm::Flat => self.machines() <= MOST_MACHINES_FOR_ONE_LEVEL,
+            ExchangeForm::Nested => self.machines() >= 4,
+        }
+    }
+}
+
+pub(super) fn count_machines(spread: &[TaskId]) -> usize {
+    BTreeSet::from_iter(spread.iter().map(|task| task.machine)).len()
 }
 
 /// Which rows a step updates.
@@ -132,8 +153,9 @@ impl<'a> Finder<'a> {
             |&id: &NodeId| matches!(flow.node(id).op, Op::Update(..)) || flow.node(id).after.is_empty();
         let is_sound = variables.keys().copied().all(is_keyed) && nodes.iter().all(is_repeatable);
         let family = Family { spread, rows: Rows::Listed(key), variables, nodes, served };
-        (is_sound && !family.served.is_empty() && holders.len() <= Nest::most_holders(&family.spread))
-            .then_some(family)
+        // Each owner has four frames a step with every holder.
+        let most_holders = if family.machines() <= MOST_PEERS { MOST_PEERS } else { OWNERS_OF_MANY_MACHINES };
+        (is_sound && !family.served.is_empty() && holders.len() <= most_holders).then_some(family)
     }
 
     /// The family of the variable that `read` reads, if it is a dense one that replicas use.

@@ -4,10 +4,9 @@
 //! the update to those rows, keeps the result, and serves it to the next step. The sums then go on to the shards, which update
 //! themselves as they always do. Owners run the same kernels on the same bits, so the two stay equal.
 
-mod dense;
 mod families;
-mod nest;
 mod ownable;
+mod stripes;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -19,26 +18,34 @@ use stepwise_graph::{NodeId, Op, Pure, UpdateKind, Value, VariableRef};
 use stepwise_program::{Action, ExchangeForm, MachineId, Place, Register, TaskId};
 use stepwise_tensor::Tensor;
 
-use self::dense::Stripes;
 use self::families::{Family, Rows, has_rows_of};
-use self::nest::Nest;
 pub(crate) use self::ownable::Ownable;
+use self::stripes::Stripes;
 use self::tables::{NEAR_SHARE, Table};
 use super::Lowering;
-use super::exchange::DISTINCT_SHARE;
+use super::exchange::{Breadth, DISTINCT_SHARE, Shape, Subtree, Tree};
 use crate::net::{Size, WireId, Wires, Work};
 
 /// The owners of the plan that is being lowered.
 #[derive(Default)]
 pub(super) struct Owners {
     teams: Vec<Team>,
-    /// For the tasks of some replicas, their network, and the bytes that each machine has for each of its owners.
-    nests: FxHashMap<Arc<[TaskId]>, (Rc<Nest>, u64)>,
+    /// By the tasks of their replicas.
+    networks: FxHashMap<Arc<[TaskId]>, Network>,
     /// The team that repeats or serves each node.
     team_of: FxHashMap<NodeId, usize>,
     /// For each read of a dense variable, its value on each machine that has replicas.
     served: FxHashMap<(NodeId, MachineId), WireId>,
     registers: u32,
+}
+
+/// What joins some replicas to the owners of all their variables.
+#[derive(Clone)]
+struct Network {
+    shape: Shape,
+    tree: Rc<Tree>,
+    /// What each machine has for the owners in a step.
+    bytes: u64,
 }
 
 /// The owners of one family of variables.
@@ -87,32 +94,14 @@ impl Owners {
 
 impl Lowering<'_> {
     /// Gives every family its owners, and brings them their rows as they were before the step.
-    pub(super) fn appoint_owners(&mut self, ownable: &Ownable, form: ExchangeForm) {
+    pub(super) fn appoint_owners(&mut self, ownable: &Ownable) {
         self.gate.clear();
         let mut next_stripe = 0;
-        for family in ownable.families_in(form) {
-            let sharing = || ownable.families_in(form).filter(|other| other.spread == family.spread);
-            if !self.owners.nests.contains_key(&family.spread) {
-                let bytes = |family| self.bytes_for_owners(family);
-                let all_bytes = sharing().map(bytes).fold(0, u64::saturating_add);
-                let nest = match form {
-                    ExchangeForm::Striped => Nest::on(
-                        &family.spread,
-                        ownable.holders_beside(family),
-                        self.prefers_relays,
-                        self.flow.costs,
-                    ),
-                    _ => Nest::new(&family.spread, form, all_bytes, self.flow.costs),
-                };
-                let share_bytes = all_bytes / nest.owners().len() as u64;
-                self.owners.nests.insert(family.spread.clone(), (nest.into(), share_bytes));
-            }
-            let (nest, share_bytes) = self.owners.nests[&family.spread].clone();
+        for family in ownable.families_in(self.choices.form) {
+            let network = self.network(ownable, family);
             let team = match family.rows {
-                Rows::Listed(key) => self.appoint_table_owners(family, key, &nest),
-                Rows::All(_) | Rows::Scalar => {
-                    self.appoint_dense_owners(family, nest, share_bytes, &mut next_stripe)
-                }
+                Rows::Listed(key) => self.appoint_table_owners(family, key, &network.tree),
+                Rows::All(_) | Rows::Scalar => self.appoint_dense_owners(family, &network, &mut next_stripe),
             };
             let index = self.owners.teams.len();
             self.owners.team_of.extend(family.nodes.iter().chain(&family.served).map(|&id| (id, index)));
@@ -122,6 +111,30 @@ impl Lowering<'_> {
             self.owners.teams.push(team);
             constants.into_iter().for_each(|variable| self.keep_rows(index, variable));
         }
+    }
+
+    /// The network that a family shares with all others that have the same replicas.
+    fn network(&mut self, ownable: &Ownable, family: &Family) -> Network {
+        if let Some(network) = self.owners.networks.get(&family.spread) {
+            return network.clone();
+        }
+        let (form, leaves) =
+            (self.choices.form, Subtree::on_machines(family.spread.iter().map(|task| task.machine)));
+        let sharing = ownable.families_in(form).filter(|other| other.spread == family.spread);
+        let bytes = sharing.map(|family| self.bytes_for_owners(family)).fold(0, u64::saturating_add);
+        let shape = if form == ExchangeForm::Striped {
+            let holders = Vec::from_iter(ownable.holders_beside(family).iter().copied().map(Place::Agent));
+            let breadth = Breadth::of(&leaves, holders.len());
+            Shape::to_holders(breadth, holders, breadth.has_relays(self.choices.prefers_relays))
+        } else {
+            // Where the form is not possible, it takes the other.
+            let is_nested = family.can_have(ExchangeForm::Nested)
+                && (form == ExchangeForm::Nested || !family.can_have(form));
+            Shape::to_owners(family.machines(), is_nested, bytes, self.flow.costs)
+        };
+        let network = Network { tree: self.tree(&leaves, shape.clone()), shape, bytes };
+        self.owners.networks.insert(family.spread.clone(), network.clone());
+        network
     }
 
     /// The bytes of a family's gradients that one machine is expected to send to the owners in a step.

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use stepwise_graph::{NodeId, Op, VariableRef};
 use stepwise_program::{ExchangeForm, MachineId, TaskId};
 
-use super::families::{Family, Finder, Rows, sources};
-use super::nest::{Nest, count_machines};
+use super::families::{Family, Finder, Rows, count_machines, sources};
 use crate::flow::Flow;
-use crate::lower::relays::Ends;
+use crate::lower::exchange::Breadth;
 use crate::place::Placement;
 
 /// The most variables that a plan's description names.
@@ -57,8 +56,7 @@ impl Ownable {
 
     /// The forms of exchange that are possible, from the direct one to the least direct.
     pub fn forms(&self) -> Vec<ExchangeForm> {
-        let suits =
-            |&form: &ExchangeForm| self.families_in(form).any(|it| Nest::is_possible(&it.spread, form));
+        let suits = |&form: &ExchangeForm| self.families_in(form).any(|it| it.can_have(form));
         let with_owners = [ExchangeForm::Striped, ExchangeForm::Flat, ExchangeForm::Nested];
         [ExchangeForm::Direct].into_iter().chain(with_owners.into_iter().filter(suits)).collect()
     }
@@ -70,7 +68,6 @@ impl Ownable {
             ExchangeForm::Flat | ExchangeForm::Nested => true,
             ExchangeForm::Striped => {
                 !matches!(family.rows, Rows::Listed(_))
-                    && Nest::is_possible(&family.spread, form)
                     && self.holders.get(&family.spread).is_some_and(|it| it.len() > 1)
             }
         })
@@ -88,8 +85,8 @@ impl Ownable {
     }
 
     /// For each set of replicas that trains tables, how many machines have those replicas and those tables.
-    pub fn ends(&self) -> impl Iterator<Item = Ends> {
-        self.holders.iter().map(|(spread, it)| Ends { sources: count_machines(spread), holders: it.len() })
+    pub fn breadths(&self) -> impl Iterator<Item = Breadth> {
+        self.holders.iter().map(|(spread, it)| Breadth { leaves: count_machines(spread), ends: it.len() })
     }
 
     /// The machines that own a family's stripes in a striped exchange.

@@ -10,14 +10,13 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Value, VariableRef};
-use stepwise_program::{Action, MachineId, OwnerRouting, Place, REACH, Register, ShardRef};
+use stepwise_program::{Action, OwnerRouting, Place, REACH, Register, ShardRef};
 use stepwise_tensor::{DType, Tensor};
 
 use super::families::Family;
-use super::nest::Nest;
 use super::{Division, Member, Owned, Team};
 use crate::lower::Lowering;
-use crate::lower::exchange::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Lane, count, shards_of};
+use crate::lower::exchange::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Lane, Part, Subtree, Tree, count};
 use crate::net::{Dispatch, Size, WireId, Wires};
 
 /// The guess for the share of a machine's distinct rows that go through owners.
@@ -53,7 +52,7 @@ struct Lookup {
 
 /// What one directory has decided.
 struct Verdict {
-    machine: MachineId,
+    place: Place,
     slack: WireId,
     /// The ids of the rows that it must lend to owners.
     lent: WireId,
@@ -62,14 +61,14 @@ struct Verdict {
 }
 
 impl Lowering<'_> {
-    pub(super) fn appoint_table_owners(&mut self, family: &Family, key: NodeId, nest: &Nest) -> Team {
+    pub(super) fn appoint_table_owners(&mut self, family: &Family, key: NodeId, tree: &Tree) -> Team {
         let table = self.flow.keyed_variable(key);
-        let surveys = self.send_to_directories(family.served.iter().copied().chain([key]), table, nest);
+        let surveys = self.send_to_directories(family.served.iter().copied().chain([key]), table, tree);
         let (read, written) = surveys.split_at(family.served.len());
         self.node = key;
         let verdicts = self.classify(table, &written[0], read);
         let written =
-            self.reroute(table, nest, &written[0], verdicts.iter().map(|verdict| verdict.marks[0]), true);
+            self.reroute(table, tree, &written[0], verdicts.iter().map(|verdict| verdict.marks[0]), true);
 
         let kept_ids: Vec<Wires> = written.owned.iter().map(|lane| self.keep_and_recall(lane.ids)).collect();
         let mut lookups = FxHashMap::default();
@@ -77,7 +76,7 @@ impl Lowering<'_> {
             self.node = lookup;
             let routes = self.reroute(
                 table,
-                nest,
+                tree,
                 survey,
                 verdicts.iter().map(|verdict| verdict.marks[1 + position]),
                 false,
@@ -107,16 +106,16 @@ impl Lowering<'_> {
         &mut self,
         nodes: impl Iterator<Item = NodeId>,
         table: VariableRef,
-        nest: &Nest,
+        tree: &Tree,
     ) -> Vec<Rc<Exchange>> {
         let mut built: FxHashMap<Value, Rc<Exchange>> = FxHashMap::default();
         let send = |node| {
             self.node = node;
             let ids = self.input(0);
             let build = || {
+                let (ids, count) = self.source_ids();
                 let mut builder = Builder::new(self, table);
-                let replicas = builder.sources();
-                builder.start_from(replicas, Some(nest.subtrees()));
+                builder.start((&ids, count), &tree.subtrees(), None);
                 Rc::new(builder.end_at_machines())
             };
             built.entry(ids).or_insert_with(build).clone()
@@ -128,8 +127,7 @@ impl Lowering<'_> {
         let marks_register = self.owners.new_register();
         let read_registers: Vec<Register> = read.iter().map(|_| self.owners.new_register()).collect();
         let holdings = self.holdings(table);
-        let classify = |(position, (machine, _)): (u32, _)| {
-            let place = Place::Agent(machine);
+        let classify = |(position, (place, _)): (u32, (Place, _))| {
             let lanes: Vec<Lane> = [written]
                 .into_iter()
                 .chain(read.iter().map(Rc::as_ref))
@@ -158,7 +156,7 @@ impl Lowering<'_> {
                 (Action::Classify { lookups: read.len() as u32 }, (1 + REACH as u64) * count(&lanes));
             let outputs = self.emit_pass(action, place, inputs, &sizes, ids);
             self.emit(Action::Keep(marks_register), place, [outputs[2]], []);
-            Verdict { machine, slack: outputs[0], lent: outputs[1], marks: outputs[2..].into() }
+            Verdict { place, slack: outputs[0], lent: outputs[1], marks: outputs[2..].into() }
         };
         (0..).zip(holdings).map(classify).collect()
     }
@@ -167,12 +165,13 @@ impl Lowering<'_> {
     fn reroute(
         &mut self,
         table: VariableRef,
-        nest: &Nest,
+        tree: &Tree,
         survey: &Exchange,
         verdicts: impl Iterator<Item = WireId>,
         is_written: bool,
     ) -> Routes {
-        let (local, remote) = survey.junctions.split_at(nest.leaves().len());
+        let leaves = tree.subtrees();
+        let (local, remote) = survey.junctions.split_at(leaves.len());
         let mut marks = vec![WireId(0); survey.lanes];
         survey.arrivals.values().zip(verdicts).for_each(|(lane, wire)| marks[lane.index] = wire);
         self.stitch_back(remote, &mut marks, 1);
@@ -187,68 +186,50 @@ impl Lowering<'_> {
             false => (Dispatch::Early, Dispatch::JustInTime),
         };
         builder.dispatch = far_dispatch;
-        let (holdings, all_ids) =
-            (builder.holdings.clone(), local.iter().map(|junction| count(&junction.targets)).sum::<u64>());
-        let sets = builder.sets(
-            (all_ids as f64 * (1.0 - NEAR_SHARE)) as u64,
-            nest.leaves().iter().map(|leaf| leaf.machine),
-            &holdings,
-        );
-        let (shards, mut far, mut near) = (shards_of(&sets), Vec::new(), Vec::new());
-        let divided = |ids: f64, routing: OwnerRouting| {
-            vec![((ids / f64::from(routing.targets)).ceil() as u64, near_dispatch); routing.targets as usize]
+        let all_ids: u64 = local.iter().map(|junction| count(&junction.targets)).sum();
+        let far_tree = builder.tree_to_holders(&leaves, (all_ids as f64 * (1.0 - NEAR_SHARE)) as u64);
+        let divide = |part: &Part, ids: f64| {
+            let routing @ OwnerRouting { targets, .. } = tree.routing(part);
+            (routing, vec![((ids / f64::from(targets)).ceil() as u64, near_dispatch); targets as usize])
         };
-        for (junction, leaf) in local.iter().zip(nest.leaves()) {
-            let (distinct, routing) = (count(&junction.targets) as f64, nest.routing(leaf));
-            let mut targets = builder.counts(distinct * (1.0 - NEAR_SHARE), &shards);
-            targets.extend(divided(distinct * NEAR_SHARE, routing));
+        let (mut far, mut near) = (Vec::new(), Vec::new());
+        for (junction, (far_leaf, leaf)) in local.iter().zip(far_tree.leaves().zip(tree.leaves())) {
+            let (distinct, shards) = (count(&junction.targets) as f64, builder.shards_of(far_leaf));
+            let (routing, near_counts) = divide(leaf, distinct * NEAR_SHARE);
+            let counts = [builder.counts(distinct * (1.0 - NEAR_SHARE), &shards), near_counts].concat();
             let (ids, marks) = (
                 junction.targets.iter().map(|lane| lane.ids),
                 junction.targets.iter().map(|lane| marks[lane.index]),
             );
-            let (action, inputs) = (
-                Action::Reroute(builder.routing(&shards), routing),
-                [junction.map].into_iter().chain(ids).chain(marks),
-            );
-            let mut lanes = builder.junction(
-                action,
-                Place::Agent(leaf.machine),
-                inputs.collect(),
-                &junction.sources,
-                targets,
-            );
+            let action = Action::Reroute(builder.routing(&shards), routing);
+            let inputs = [junction.map].into_iter().chain(ids).chain(marks).collect();
+            let mut lanes = builder.junction(action, leaf.place(), inputs, &junction.sources, counts);
             near.push(lanes.split_off(shards.len()));
             far.push(lanes);
         }
-        builder.carry_on(&far, &sets);
-
-        for node in &nest.nodes()[local.len()..] {
-            let sources: Vec<Lane> = node.sources.iter().map(|&source| near[source][node.position]).collect();
-            let is_last_of_all = node.targets.is_empty() && node.sources[0] < local.len();
-            let distinct =
-                count(&sources) as f64 * if is_last_of_all { DISTINCT_NEAR_SHARE } else { DISTINCT_SHARE };
-            let (routing, inputs) = (nest.routing(node), sources.iter().map(|lane| lane.ids).collect());
-            near.push(builder.junction(
-                Action::RouteToOwners(routing),
-                Place::Agent(node.machine),
-                inputs,
-                &sources,
-                divided(distinct, routing),
-            ));
-        }
-        let owned: Vec<Lane> =
-            near[near.len() - nest.owners().len()..].iter().map(|lanes| lanes[0]).collect();
+        far_tree.forward(far, |part, lanes| if part.is_leaf { lanes } else { builder.pass(part, lanes) });
+        let owned = tree.forward(near, |part, sources| {
+            if part.is_leaf {
+                return sources;
+            }
+            let share = if sources.len() == leaves.len() { DISTINCT_NEAR_SHARE } else { DISTINCT_SHARE };
+            let ((routing, counts), inputs) =
+                (divide(part, count(&sources) as f64 * share), sources.iter().map(|lane| lane.ids));
+            builder.junction(Action::RouteToOwners(routing), part.place(), inputs.collect(), &sources, counts)
+        });
         if is_written {
-            // No row is on two of these lanes, or on one of them and on a far lane, so any leaves that ascend will do.
-            let leaves = survey.sources as u32..;
-            let sums: Vec<Lane> = owned
+            // No row is on two of these lanes, or on one of them and on a far lane, so any replicas that ascend will do.
+            let owner = |(at, place)| Subtree { replicas: at..at + 1, place };
+            let owners = Vec::from_iter((survey.sources..).zip(tree.ends()).map(owner));
+            let sums = owned
                 .iter()
-                .zip(leaves)
-                .map(|(&lane, first_replica)| Lane { first_replica, ..lane })
-                .collect();
-            let alone = nest.owners().iter().enumerate().map(|(at, owner)| (at..at + 1, owner.machine));
-            builder.level(&sums, alone.collect(), &holdings);
+                .zip(survey.sources as u32..)
+                .map(|(&lane, first_replica)| vec![Lane { first_replica, ..lane }]);
+            builder
+                .tree_to_holders(&owners, count(&owned))
+                .forward(sums, |part, lanes| builder.pass(part, lanes));
         }
+        builder.dispatch = Dispatch::Early;
         Routes { exchange: builder.end_at_shards(), owned }
     }
 
@@ -265,7 +246,7 @@ impl Lowering<'_> {
         let per_owner = (owned[0].count as f64 * BORROWED_SHARE / verdicts.len() as f64).ceil() as u64;
         let sizes = vec![Size::of(per_owner * ID_BYTES); 1 + owned.len()];
         let divide = |verdict: &Verdict| {
-            let (place, ids) = (Place::Agent(verdict.machine), Wires::from_slice(&[verdict.lent]));
+            let (place, ids) = (verdict.place, Wires::from_slice(&[verdict.lent]));
             self.emit_pass(Action::RouteToOwners(routing), place, ids, &sizes, per_owner * owned.len() as u64)
                 [1..]
                 .into()
@@ -284,7 +265,7 @@ impl Lowering<'_> {
             .iter()
             .map(|ids| ids.iter().map(|&ids| builder.source(ids, per_owner)).collect())
             .collect();
-        verdicts.iter().zip(lanes).for_each(|(verdict, lanes)| builder.arrive(verdict.machine, lanes));
+        lanes.into_iter().enumerate().for_each(|(holding, lanes)| builder.arrive(holding, lanes));
         let loans = builder.end_at_shards();
 
         // A loan waits for the ids of the far rows, so that the two share their messages.
