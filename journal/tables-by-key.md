@@ -94,3 +94,21 @@ The variables come to 20. `stepwise bench nightly` trains a fresh cluster on hal
 | 7.8 million | 151.3 | 173.8 | 22.5 |
 
 So each further row takes 19 bytes more, and about 29 MB is fixed. We did not find out what that is. A first try gave 32, because its steps grew with the table, and it had no hashed table to take their buffers from.
+
+## Trained vectors, retrieval, and hundreds of tables
+
+A lab that came with trained vectors found three ways to load them, and each lost them in silence: a file with its keys in any order (984 of 1,000 gave zeroes),
+`from_pretrained`, and `session.write(rows=keys)`. `top_k(q @ items.weight.T)` found 5 of the true 10 after a growth. All take rows for keys. Each is now refused, and `insert` and `top_k` do the job.
+
+| Kind | The refusal | What lost |
+|---|---|---|
+| A file's index | It is read once before the compile. A key that is away from its bucket, and not also at home, is allowed only if all such are a common multiple away, as growth and eviction leave them | Refusing any misplaced key refuses every export of a grown table. One that began as a single bucket, grew and then evicted is still refused |
+| A module's values | A lookup in a table that never had keys, if it was loaded frozen and still is, or if its columns differ or correlate by 12 deviations | PyTorch keeps no mark of `from_pretrained`, and `_version` is reset by a copy. **Trainable vectors that look like independent draws are still taken for a first value**, as the guide says |
+| `session.write` | Any array, to the rows or the index | Allowing rows that hold a key passes small keys in a full table. Refusing ids that are keys refuses slots when keys are small. `insert` does what a write by slot did |
+| Scores of all rows | A product, ranking or softmax with an axis of the table's capacity that depends on all of `weight` | Allowing it when the index is read too: the obvious mask, `keys != NO_KEY`, keeps the dead copies. Sums, such as a penalty, stay allowed |
+
+`insert` is one step of the existing kernels, so it needs no new protocol. Its cost is the index's: with 8 ways and one bucket for a key, a million keys all fit only at a sixteenth of
+the capacity. That is cheap only where unwritten rows are free. A second bucket for each key would allow nine tenths, and changes the stored format. `top_k` still makes all the scores at once, on the shards.
+
+Compiling 400 tables took 23 s, since each compared all pairs of names. One `Strays` for the graph and an index of names by prefix make it 3 s on a busy box, against 0.4 s for plain tables, and linear:
+1.8 s of that is the leader's, for nine variables a table against two, and 0.4 s is one walk of the graph for each table.

@@ -13,20 +13,22 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import conditions, dtypes
+from stepwise._graph import by_key, conditions, dtypes
 from stepwise._graph.arguments import as_int
 from stepwise._graph.lock import exclusive
-from stepwise._graph.nodes import encode, watchers
+from stepwise._graph.nodes import encode, setting, watchers
 from stepwise._graph.origin import graph_error
-from stepwise._graph.tables import WAYS
+from stepwise._graph.tables import NO_KEY, WAYS, homes_of
 from stepwise._graph.tensor import emit_all
-from stepwise._graph.upkeep import NO_KEY, Lookup, Strays, Upkeep
+from stepwise._graph.upkeep import Lookup, Strays, Upkeep
 from stepwise.init import REPEAT, Columns, Import, Initializer, Warm
 
 __all__ = ["KeyCounts", "Keyed", "KeyedEmbedding", "key_slots"]
 
 _SIGHTING_WORDS = 16
 _MOST_SIGHTINGS = 4095
+_INSERTED_BYTES = 16 << 20
+"""The most rows that one step of an insertion takes."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -116,8 +118,11 @@ class KeyedEmbedding:
             record._used_as("State")
         graph._warm_starts.attached[self.keys.name] = True
         graph._gradient_nodes[self.weight] = []
-        self._upkeep = graph._upkeeps[name] = Upkeep(self)
-        graph._implied += [self._upkeep, Strays(self._upkeep)]
+        self._began_frozen = self._has_trained_rows = False
+        """Of the module that it is for. Either way it needs keys before any lookup."""
+        self._upkeep = Upkeep(self)
+        graph._implied += [self._upkeep] if graph._upkeeps else [Strays(graph), self._upkeep]
+        graph._upkeeps[name] = self._upkeep
 
     def __repr__(self) -> str:
         return f"KeyedEmbedding({self.name!r}, capacity={self.capacity}, width={self.width})"
@@ -152,6 +157,48 @@ class KeyedEmbedding:
         return self.weight._lookup(slots)
 
     __getitem__ = __call__
+
+    def top_k(self, queries: Any, k: int) -> tuple[sw.Tensor, sw.Tensor]:
+        """The `k` greatest inner products of each query with the keys' rows, and those keys, the best first.
+
+        If the table has fewer keys, the rest have the score -inf, and a key that always gives zeroes.
+        """
+        k = as_int(k, self._operation, "k", range(self.capacity + 1))
+        is_live = sw.hash(self.keys) % self._buckets == sw.arange(self._buckets)[:, None]
+        for absent in {NO_KEY, NO_KEY if self.padding is None else self.padding}:
+            is_live &= self.keys != absent
+        with setting(by_key.is_exempt, True):
+            scores, slots = sw.top_k(sw.where(is_live.ravel(), queries @ self.weight.T, -np.inf), k)
+        keys = sw.take_along_axis(self.keys[slots // WAYS], slots[..., None] % WAYS, -1)[..., 0]
+        return scores, sw.where(scores == -np.inf, NO_KEY, keys)
+
+    def insert(self, session: sw.Session, keys: Any, rows: Any) -> None:
+        """Gives each key its row, as when a table starts from trained vectors. Of duplicates the last wins.
+
+        A new key is admitted at once, with fresh optimizer state, and evicts none. It takes a step for each
+        16 MiB of `rows`, which may be a `numpy.memmap`. If a key has no room, its step raises `StepFailed`
+        and changes nothing. After any error, the whole call can be repeated.
+        """
+        keys, rows = _as_keys(keys, self._operation), np.asarray(dtypes.from_dlpack(rows))
+        if keys.ndim != 1 or rows.shape != (len(keys), self.width):
+            problem = (
+                f"a vector of keys and a row of {self.width} for each, not {keys.shape} and {rows.shape}"
+            )
+            raise graph_error(self._operation, f"insert takes {problem}")
+        distinct, from_the_end = np.unique(keys[::-1], return_index=True)
+        places = len(keys) - 1 - from_the_end
+        is_blank = np.isin(distinct, [NO_KEY, NO_KEY if self.padding is None else self.padding])
+        if rows[places[is_blank]].any():
+            raise graph_error(
+                self._operation, f"key {distinct[is_blank][0]} is padding, so its row must be 0"
+            )
+        places = np.sort(places[~is_blank])
+        inputs, effects = self._upkeep.insertion()
+        step, count = session.compile(updates=effects), max(1, _INSERTED_BYTES // (8 * (self.width + 1)))
+        for first in range(0, len(places), count):
+            some = places[first : first + count]
+            some = some[np.argsort(keys[some])]
+            step.run(dict(zip(inputs, (keys[some], rows[some]), strict=True)))
 
     def counts(self, session: sw.Session) -> KeyCounts:
         """How many keys it has admitted, evicted and turned away."""
@@ -226,11 +273,3 @@ def key_slots(held: Any, keys: Any, padding: int | None = None) -> np.ndarray:
     homes = homes_of(keys, len(held))
     hits = (held[homes] == keys.reshape(-1, 1)) & (keys.reshape(-1, 1) != NO_KEY)
     return np.where(hits.any(axis=1), homes * WAYS + hits.argmax(axis=1), -1).reshape(keys.shape)
-
-
-def homes_of(keys: np.ndarray, buckets: int) -> np.ndarray:
-    """The bucket of each key, in a vector."""
-    x = keys.ravel().view("uint64") + np.uint64(0x9E37_79B9_7F4A_7C15)
-    for shift, factor in ((30, 0xBF58_476D_1CE4_E5B9), (27, 0x94D0_49BB_1331_11EB)):
-        x = (x ^ x >> np.uint64(shift)) * np.uint64(factor)
-    return (x ^ x >> np.uint64(31)).view("int64") % buckets

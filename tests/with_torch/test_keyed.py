@@ -121,3 +121,26 @@ def test_dlrm_gains_a_feature_and_keeps_its_predictions(is_keyed):
         before = monday.compile(scores).run().value
         assert before.std() > 0
         np.testing.assert_allclose(tuesday.compile(wider).run().value, before, rtol=1e-5, atol=1e-6)
+
+
+@pytest.mark.parametrize("freeze", [True, False])
+def test_pretrained_vectors_are_refused_until_they_are_inserted(freeze):
+    random, session, graph = np.random.default_rng(0), sw.serial(), sw.Graph()
+    vectors = (random.normal(size=(1000, 3)) @ random.normal(size=(3, 8))).astype("float32")
+    module = nn.Sequential(nn.Embedding.from_pretrained(torch.tensor(vectors), freeze), nn.Linear(8, 1))
+    model = sw.torch.load(module, torch.arange(2), graph, keyed={"0.weight": sw.Keyed(capacity=16384)})
+    scores = model(graph.constant(np.arange(1000)))
+    with pytest.raises(sw.GraphError, match=r"begins with no keys.*insert"):
+        session.compile(scores)
+    model.keyed["0.weight"].insert(session, np.arange(1000), module[0].weight.detach())
+    expected = module(torch.arange(1000)).detach()
+    np.testing.assert_allclose(session.compile(scores).run().value, expected, atol=1e-5)
+
+
+@pytest.mark.parametrize("init", [nn.init.normal_, nn.init.uniform_, nn.init.orthogonal_, nn.init.ones_])
+@pytest.mark.parametrize("shape", [(8, 2), (3, 500), (50_000, 16)])
+def test_drawn_values_are_not_taken_for_trained_ones(init, shape):
+    module, graph = nn.Sequential(nn.Embedding(*shape, padding_idx=0)), sw.Graph()
+    init(module[0].weight)
+    model = sw.torch.load(module, torch.arange(2), graph, keyed={"0.weight": sw.Keyed()})
+    assert not sw.serial().compile(model(graph.constant(KEYS))).run().value.any()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import itertools
 import warnings
 import zlib
@@ -79,6 +80,8 @@ class Graph:
         """The inputs, by name."""
         self.variables: dict[str, Variable] = {}
         """The variables, by name, optimizers' state among them."""
+        self._named_after: dict[str, dict[str, Variable]] = collections.defaultdict(dict)
+        """For any name, the variables that are called `NAME/...`."""
         self._datasets: list[Dataset] = []
         self._initializers: dict[str, Any] = {}
         """A digest of what each variable was declared to start as."""
@@ -214,6 +217,8 @@ class Graph:
         # The read is shared by every use of the variable, so no enclosing block applies to it.
         read = self._nodes.native.add(encode({"Read": index}), [], None, origin)
         self.variables[name] = Variable(self._nodes, read, index, name, shards, copies, trainable, origin)
+        for end in (at for at, letter in enumerate(name) if letter == "/"):
+            self._named_after[name[:end]][name] = self.variables[name]
         return self.variables[name]
 
     def _first_value(

@@ -13,6 +13,8 @@ import numpy as np
 KEYS = "/keys"
 WAYS = 8
 """The rows in a bucket, any of which a key of that bucket may take."""
+NO_KEY = -0x6B1D_53C7_90AE_24F9
+"""What a row's key is until it is first taken, as in the kernels."""
 
 
 class Declared(Protocol):
@@ -39,3 +41,11 @@ def parts_of(table: str, variables: Mapping[str, D]) -> dict[str, D]:
     under = {name: it for name, it in variables.items() if name.startswith(f"{table}/")}
     others = tuple(f"{name}/" for name in under if is_by_key(name, under))
     return {name.removeprefix(table): it for name, it in under.items() if not f"{name}/".startswith(others)}
+
+
+def homes_of(keys: np.ndarray, buckets: int) -> np.ndarray:
+    """The bucket of each key, in a vector."""
+    x = keys.ravel().view("uint64") + np.uint64(0x9E37_79B9_7F4A_7C15)
+    for shift, factor in ((30, 0xBF58_476D_1CE4_E5B9), (27, 0x94D0_49BB_1331_11EB)):
+        x = (x ^ x >> np.uint64(shift)) * np.uint64(factor)
+    return (x ^ x >> np.uint64(31)).view("int64") % buckets

@@ -9,26 +9,24 @@ from __future__ import annotations
 import contextvars
 import functools
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import conditions, delays, replicas
-from stepwise._graph.graph import Implied
+from stepwise._graph import conditions, delays, insertion, replicas
+from stepwise._graph.graph import Graph, Implied
+from stepwise._graph.lock import exclusive
 from stepwise._graph.nodes import Scope, encode, setting
 from stepwise._graph.origin import graph_error
-from stepwise._graph.tables import WAYS, parts_of
+from stepwise._graph.tables import NO_KEY, WAYS, parts_of
 from stepwise._graph.tensor import Tensor, emit_all
 from stepwise._graph.variable import Change, Variable
 from stepwise._ops.base import spec
 
 if TYPE_CHECKING:
     from stepwise.keyed import KeyedEmbedding
-
-NO_KEY = -0x6B1D_53C7_90AE_24F9
-"""What a row's key is until it is first taken, as in the kernels."""
 
 
 class Lookup(NamedTuple):
@@ -52,7 +50,7 @@ class Upkeep(Implied):
     def state(self) -> list[Variable]:
         """What is kept for each row. That is no weight of its own, nor a table that other ids look up."""
         table, nodes = self.table, self.table.graph._nodes
-        parts = parts_of(table.name, table.graph.variables)
+        parts = parts_of(table.name, table.graph._named_after[table.name])
         alike = [it for it in parts.values() if it.shape[:1] == (table.capacity,) and it is not table._used]
         slots = {nodes.value(it.slots) for it in self.lookups}
 
@@ -81,13 +79,30 @@ class Upkeep(Implied):
         return [range(change.node, change.node + 1) for _, change in self._changes()]
 
     def effects(self, used: Sequence[int]) -> list[Any]:
-        nodes, every, state = self.table.graph._nodes, self._changes(), self.state()
+        every, state = self._changes(), self.state()
         changes = [every[position] for position in used]
-        if (key := (*(it.name for it in state), *(it.node for _, it in changes))) not in self._made:
+        key = (*(it.name for it in state), *(it.node for _, it in changes))
+        return self._once(key, lambda: self._make(changes, state))
+
+    @exclusive
+    def insertion(self) -> tuple[tuple[Tensor, Tensor], list[Any]]:
+        """The inputs, keys and rows, and the effects of a step that inserts them."""
+        table, state = self.table, self.state()
+        keys = table.graph.input(table.name + insertion.INSERTED_KEYS, (None,), "int64")
+        rows = table.graph.input(
+            f"{table.name}/inserted rows", (None, table.width), table.weight.computed_dtype
+        )
+        key = (None, *(it.name for it in state))
+        return (keys, rows), self._once(key, lambda: insertion.effects(self, state, keys, rows))
+
+    def _once(self, key: tuple[Any, ...], make: Callable[[], list[Any]]) -> list[Any]:
+        """Makes effects of its own, outside every block."""
+        if key not in self._made:
+            nodes = self.table.graph._nodes
             first = len(nodes.native)
             try:
                 with nodes.scoped(**Scope()._asdict()):
-                    self._made[key] = contextvars.Context().run(self._make, changes, state)
+                    self._made[key] = contextvars.Context().run(make)
             finally:
                 self._own.update(range(first, len(nodes.native)))
         return self._made[key]
@@ -99,7 +114,7 @@ class Upkeep(Implied):
         for variable in state:
             own = [change for it, change in changes if it is variable]
             if own or gained is not None:
-                effects += self._count_resets(variable, own, before, 0 if gained is None else gained)
+                effects += self.count_resets(variable, own, before, 0 if gained is None else gained)
         return effects
 
     def _trained_keys(self, changes: list[Change]) -> list[Lookup]:
@@ -165,7 +180,7 @@ class Upkeep(Implied):
         idle = now - self.table._used[slots]
         return slots.ravel()[sw.flatnonzero((idle < 0) | (idle > self.table.evict_idle))]
 
-    def _count_resets(
+    def count_resets(
         self, variable: Variable, changes: list[Change], before: Tensor, gained: Any
     ) -> list[Any]:
         """Keeps `STATE/resets`, and checks it if the step makes these `changes` to the state."""
@@ -195,30 +210,38 @@ class Strays(Implied):
     Such a step would admit no key, and a row's next key would get what was kept for its last.
     """
 
-    def __init__(self, upkeep: Upkeep) -> None:
-        self._upkeep, self._table = upkeep, upkeep.table
+    def __init__(self, graph: Graph) -> None:
+        self._graph = graph
 
     def _changes(self) -> list[tuple[Variable, Change]]:
-        graph, rows = self._table.graph, (self._table.capacity,)
-        alike = {name: it for name, it in graph.variables.items() if it.shape[:1] == rows}
+        graph, variables = self._graph, self._graph.variables
+        capacities = {(it.table.capacity,) for it in graph._upkeeps.values()}
+        alike = [it for it in variables.values() if it.shape[:1] in capacities]
+        followers = {
+            part.name
+            for it in alike
+            for part in graph._named_after[it.name].values()
+            if part.shape[:1] == it.shape[:1]
+        }
         # Clipping takes one table's gradient into the updates of all.
-        others = (it for it in alike.values() if it.name not in graph._state_writers)
-        others = (it for it in others if it not in graph._gradient_nodes)
-        loose = (it for it in others if not any(it.name.startswith(f"{name}/") for name in alike))
-        return [(it, change) for it in loose for change in it._changes]
+        others = (
+            it for it in alike if it.name not in graph._state_writers and it not in graph._gradient_nodes
+        )
+        return [(it, change) for it in others if it.name not in followers for change in it._changes]
 
     def spans(self) -> list[range]:
         return [range(change.node, change.node + 1) for _, change in self._changes()]
 
     def effects(self, used: Sequence[int]) -> list[Any]:
-        table, every = self._table, self._changes()
+        every = self._changes()
         for variable, change in (every[position] for position in used):
-            if self._upkeep.has_gradients(variable, [change]):
-                raise graph_error(
-                    table._operation,
-                    f"{variable.name!r} keeps its gradients by row, and rows change keys. Name that variable "
-                    f"'{table.name}/...', so that it is kept with the table's rows",
-                )
+            for upkeep in self._graph._upkeeps.values():
+                if len(variable) == upkeep.table.capacity and upkeep.has_gradients(variable, [change]):
+                    raise graph_error(
+                        upkeep.table._operation,
+                        f"{variable.name!r} keeps its gradients by row, and rows change keys. Name that "
+                        f"variable '{upkeep.table.name}/...', so that it is kept with the table's rows",
+                    )
         return []
 
 

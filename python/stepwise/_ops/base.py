@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from stepwise._graph import dtypes
+from stepwise._graph import by_key, dtypes
 from stepwise._graph.arguments import as_int, as_tuple
 from stepwise._graph.nodes import Nodes, encode, host
 from stepwise._graph.origin import graph_error
@@ -31,7 +31,10 @@ cached_spec = lru_cache(maxsize=1024)(spec)
 
 def pure(name: str, *inputs: Tensor, **attributes: Any) -> Tensor:
     """Adds a pure operation that has one output."""
-    return emit(spec(name, **attributes), inputs)
+    output = emit(spec(name, **attributes), inputs)
+    if name in by_key.RANKINGS:
+        by_key.refuse_ranked_rows(name, output if name == "matmul" else inputs[0], attributes.get("axis"))
+    return output
 
 
 def constant(

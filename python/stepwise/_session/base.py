@@ -175,8 +175,11 @@ class Session(Backend):
                 raise graph_error(f"write to '{name}'", found)
             return write.assignment(info, values, checked_rows(info, rows, "write to"))
 
+        held = self.variables()
+        known = {it.name: it for it in held} | ({} if graph is None else graph.variables)
+        kinds.refuse_write_by_row(name, known, rows is None and np.isscalar(values))
         try:
-            info = find(self.variables(), name)
+            info = find(held, name)
         except NoSuchVariable:
             if isinstance(variable, str):
                 raise

@@ -9,13 +9,16 @@ import contextlib
 import contextvars
 import functools
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import TYPE_CHECKING, Any
 
-from stepwise._graph import hashed_tables
+import numpy as np
+
+from stepwise._graph import by_key, hashed_tables
 from stepwise._graph.graph import Graph
+from stepwise._graph.insertion import INSERTED_KEYS
 from stepwise._graph.origin import graph_error
-from stepwise._graph.tables import KEYS, is_by_key
+from stepwise._graph.tables import KEYS, Declared, is_by_key
 from stepwise.errors import CheckpointError, Denied, GraphError, InvalidRequest
 from stepwise.init import from_checkpoint, from_file
 
@@ -24,8 +27,10 @@ if TYPE_CHECKING:
     from stepwise._session.base import Session
     from stepwise._session.built import BuiltStep
     from stepwise._session.records import SavedVariable, VariableInfo
+    from stepwise.keyed import KeyedEmbedding
 
 _LOST_KEYS = "a table by key, whose rows mean nothing without their keys. Use sw.nn.KeyedEmbedding or keyed="
+_INSERT = "Give it trained vectors with the table's insert(session, keys, rows)"
 
 
 def refuse_other_kinds(session: Session, built: BuiltStep) -> None:
@@ -55,6 +60,8 @@ def refuse_other_kinds(session: Session, built: BuiltStep) -> None:
             problem = _in_checkpoint(session, table, saved, variables)
         if not problem and "File" in source and _is_plain(table) and _has_keys(session, **source["File"]):
             problem = f"it starts from {_LOST_KEYS}"
+        if not problem and table.name in graph._upkeeps:
+            problem = _without_keys(session, built, graph._upkeeps[table.name].table, held, sources)
         if not problem and _lacks_record(table, held, sources.get(table.name, {}), contents):
             problem = (
                 "release 0.2 made it, and did not record how ids were hashed to its rows. Under another hash "
@@ -63,6 +70,15 @@ def refuse_other_kinds(session: Session, built: BuiltStep) -> None:
             )
         if problem:
             raise graph_error(f"variable {table.name!r}", problem)
+
+
+def refuse_write_by_row(name: str, named: Mapping[str, Declared], is_one_number: bool) -> None:
+    """The rows of a table by key are in no order that a user's arrays have, and a key may lose its row."""
+    table = next((it for it in (name, name.removesuffix(KEYS)) if is_by_key(it, named)), None)
+    if table is not None and not is_one_number:
+        raise graph_error(
+            f"write to '{name}'", f"{table!r} is a table by key, and this goes by row. {_INSERT}"
+        )
 
 
 def drop_left_indexes(session: Session) -> None:
@@ -96,6 +112,42 @@ def _in_workspace(table: Variable, held: dict[str, VariableInfo], is_warm: bool)
     if has_index and is_warm:
         return f"its rows would come from its source, but not its keys: call session.drop({index!r})"
     return None
+
+
+def _without_keys(
+    session: Session,
+    built: BuiltStep,
+    table: KeyedEmbedding,
+    held: dict[str, VariableInfo],
+    sources: dict[str, Any],
+) -> str | None:
+    """Whether a table by key would begin with values that no key can find."""
+    index, info = table.keys.name, held.get(table.keys.name)
+    if info is None and (file := sources.get(index, {}).get("File")):
+        copy = _scratch(session, table.keys.shape, from_file(file["path"], file["tensor"]), table.keys.shards)
+        try:
+            session.compile(copy[np.zeros(0, "int64")])
+        except (GraphError, Denied):
+            # The compile itself says what is wrong with a source.
+            return None
+        try:
+            is_lost = by_key.has_lost_keys(functools.partial(session.read, copy), len(copy))
+        finally:
+            session._drop(copy.name)
+        return (
+            f"its file's keys are not in their buckets, and would give zeroes. {_INSERT}" if is_lost else None
+        )
+    is_copy = index in sources if info is None else info.provenance is not None
+    is_frozen = table._began_frozen and not table.weight.trainable
+    if is_copy or f"{table.name}/admitted" in held or not (is_frozen or table._has_trained_rows):
+        return None
+    looks_up = any(name == f"find_keys in '{index}'" for name, _ in built.native.operations())
+    if not looks_up or any(it.name == table.name + INSERTED_KEYS for it in built.feeds):
+        return None
+    loss = (
+        "no step gives a frozen one any" if is_frozen else "without an init= the module's rows look trained"
+    )
+    return f"a table by key begins with no keys, and {loss}. {_INSERT}"
 
 
 def _lacks_record(
@@ -152,6 +204,7 @@ def _has_keys(session: Session, path: str, tensor: str) -> bool:
     return False
 
 
-def _scratch(session: Session, shape: tuple[int, ...], first: Any) -> Variable:
-    made = contextvars.Context().run(Graph().variable, session._key(None, "source"), shape, "int64", first)
+def _scratch(session: Session, shape: tuple[int, ...], first: Any, shards: int = 1) -> Variable:
+    name = session._key(None, "source")
+    made = contextvars.Context().run(Graph().variable, name, shape, "int64", first, shards)
     return made._used_as("State")

@@ -9,10 +9,11 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 import stepwise as sw
+from stepwise._graph import by_key
 from stepwise._graph.nodes import setting
 from stepwise._graph.origin import graph_error
+from stepwise._graph.tables import homes_of
 from stepwise.init import distribution_of
-from stepwise.keyed import homes_of
 from stepwise.torch._translate.rules.table import lookups
 
 if TYPE_CHECKING:
@@ -38,7 +39,7 @@ def declare(
     if is_warm and isinstance(first.rest, str | None):
         first = dataclasses.replace(first, rest=fresh)
     rows, width = owner.weight.shape
-    return sw.nn.KeyedEmbedding(
+    table = sw.nn.KeyedEmbedding(
         graph,
         name,
         **(dataclasses.asdict(keyed) | {"capacity": keyed.capacity or rows}),
@@ -48,6 +49,20 @@ def declare(
         init=first if is_warm else fresh,
         dtype=dtype,
     )
+    table._began_frozen = not owner.weight.requires_grad
+    table._has_trained_rows = first is own and isinstance(own, np.ndarray) and _is_trained(own)
+    return table
+
+
+def _is_trained(rows: np.ndarray) -> bool:
+    """Whether the columns differ, or go together, by far more than those of independent draws could."""
+    sample = rows[:: max(1, len(rows) >> 14), :256].astype("float64")
+    sample = sample[sample.any(axis=1)]
+    if not sample.size or not (deviation := sample.std()):
+        return False
+    scaled = (sample - sample.mean()) / deviation
+    together = np.triu(scaled.T @ scaled, 1)
+    return bool(max(np.abs(scaled.sum(axis=0)).max(), np.abs(together).max()) > 12 * len(scaled) ** 0.5)
 
 
 def paddings_of(module: Any, names: Iterable[str]) -> set[int | None]:
@@ -86,7 +101,8 @@ class ByKey:
 
     def add(self, add: Callable[..., list[Any]], *args: Any) -> list[Any]:
         """Makes a call of `add`, which translates."""
-        with setting(lookups, {self._whole[it.weight]: it for it in self._tables.values()}):
+        tables = {self._whole[it.weight]: it for it in self._tables.values()}
+        with setting(lookups, tables), setting(by_key.is_exempt, True):
             outputs = add(*args)
         for name, table in self._tables.items():
             nodes, read = table.graph._nodes, table.weight._node
