@@ -31,6 +31,7 @@ pub(crate) enum Verdict {
     Unsupported,
     NodesOnly,
     NeedsTls,
+    OtherAccount,
 }
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -60,6 +61,9 @@ pub(crate) async fn ask(stream: &mut impl Stream, service: Service) -> Result<En
         code if code == Verdict::Accepted as u8 => return Ok(encoding),
         code if code == Verdict::NodesOnly as u8 => "this takes a node's credentials, not a user's",
         code if code == Verdict::NeedsTls as u8 => "the cluster uses TLS, and no credentials were given",
+        code if code == Verdict::OtherAccount as u8 => {
+            "the cluster belongs to another account on this machine, and without TLS it admits only that one"
+        }
         _ => "the peer does not offer this service",
     };
     Err(Error::Denied(reason.into()))

@@ -3,6 +3,7 @@
 //! One side calls [`connect`] and the other [`Listener::accept`]. Both get a [`Connection`] whose peer is
 //! already known and allowed to use its [`Service`], and split it into a [`Sender`] and a [`Receiver`].
 
+mod accounts;
 mod ciphers;
 mod connection;
 pub mod credentials;

@@ -92,10 +92,11 @@ impl Listener {
             self.drop_oldest();
         }
         let (security, handshake_limiter) = (self.security.clone(), self.handshake_limiter.clone());
+        let listening = self.address.ip();
         self.by_age.push_back(self.handshakes.spawn(async move {
             let answered = tokio::time::timeout(
                 HANDSHAKE_TIMEOUT,
-                Connection::answer(socket, &security, &handshake_limiter),
+                Connection::answer((socket, listening), &security, &handshake_limiter),
             );
             match answered.await.unwrap_or(Err(Error::TimedOut)) {
                 Ok(arrival) => return Some(arrival),

@@ -17,7 +17,7 @@ use crate::{Error, Peer, Result};
 /// How a process protects its connections.
 #[derive(Clone, Debug, Default)]
 pub enum Security {
-    /// Not at all: whoever can connect is trusted.
+    /// Not at all: whoever can connect is trusted. A listener at the loopback admits only its own account and root.
     #[default]
     Plain,
     /// By mutual TLS 1.3.

@@ -395,7 +395,12 @@ impl<M: Payload> Mesh<M> {
             if self.links.len() >= self.peers.len() + MOST_STRANGERS {
                 continue;
             }
-            if let Err(error) = self.add(socket, None) {
+            let ends =
+                self.listener.local_addr().and_then(|listening| Ok((listening.ip(), socket.local_addr()?)));
+            let admitted = ends.and_then(|(listening, near)| {
+                self.security.check_account(listening, near, from).map_err(io::Error::other)
+            });
+            if let Err(error) = admitted.and_then(|()| self.add(socket, None)) {
                 tracing::debug!(%from, %error, "could not accept");
             }
         }

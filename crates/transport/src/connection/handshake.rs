@@ -1,6 +1,6 @@
 //! Dialling and answering: who is at the other end, and what the connection is for.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -54,7 +54,14 @@ impl Connection {
     async fn dial(mut socket: TcpStream, service: Service, security: &Security) -> Result<Self> {
         let (address, number) = (tune(&socket)?, next_connection_number());
         let (encoding, stream) = match security.tls() {
-            None => (hello::ask(&mut socket, service).await?, Stream::Plain(socket)),
+            None => {
+                let encoding = hello::ask(&mut socket, service).await?;
+                // An agent does what it is told, so another account must not stand in for its master.
+                if service == Service::Agent {
+                    security.check_account(address.ip(), socket.local_addr()?, address)?;
+                }
+                (encoding, Stream::Plain(socket))
+            }
             Some(tls) => {
                 tls.refresh().await;
                 if service == Service::Agent {
@@ -69,13 +76,20 @@ impl Connection {
     }
 
     pub(crate) async fn answer(
-        mut socket: TcpStream,
+        (mut socket, listening): (TcpStream, IpAddr),
         security: &Security,
         handshake_limiter: &HandshakeLimiter,
     ) -> Result<Arrival> {
         let (address, number) = (tune(&socket)?, next_connection_number());
         let mut first = [0];
         socket.peek(&mut first).await?;
+        if let Err(refusal) = security.check_account(listening, socket.local_addr()?, address) {
+            if !web::starts_request(first[0]) {
+                let _ = hello::read(&mut socket).await;
+                hello::write(&mut socket, Verdict::OtherAccount as u8).await?;
+            }
+            return Err(refusal);
+        }
         if web::starts_request(first[0]) {
             let peer = security.tls().is_none().then_some(Peer::Node);
             return Ok(Arrival::Visitor(Visitor {
