@@ -70,8 +70,8 @@ pub(crate) struct Members {
     pub wave: Option<(Duration, Duration)>,
     /// When it was last looked whether machines are ready.
     pub readiness_checked_at: Duration,
-    /// What [`Context::has_zones`] found, unless the machines may have changed since.
-    pub has_zones: OnceCell<bool>,
+    /// What the zones are, unless the machines may have changed since that was found.
+    pub zoning: OnceCell<Option<Zoning>>,
     pub absences: Absences,
     pub relays: Relays,
     pub kept_plans: KeptPlans,
@@ -225,4 +225,13 @@ impl Members {
     pub fn is_cut(&self, one: MachineId, other: MachineId) -> bool {
         self.cuts.contains_key(&(one.min(other), one.max(other)))
     }
+}
+
+/// What tells a cluster's zones apart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Zoning {
+    /// The operator's labels.
+    Labels,
+    /// The host in each machine's address.
+    Hosts,
 }

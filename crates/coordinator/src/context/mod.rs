@@ -164,7 +164,7 @@ impl Context {
         self.drop_stale_live_copies(&change);
         self.shard_bytes.get_mut().note_change(&change, &self.ledger);
         if !matches!(change, Change::In(..)) {
-            self.members.has_zones.take();
+            self.members.zoning.take();
         }
         self.ledger.change(&change);
         self.out.add(change);

@@ -181,12 +181,8 @@ impl Context {
                 });
             }
         }
-        let labelled = self.machines().filter(|(_, entry)| !entry.zone.is_empty());
-        Cluster {
-            tasks,
-            cuts: Vec::new(),
-            zones: labelled.map(|(id, entry)| (id, entry.zone.clone())).collect(),
-        }
+        let zones = self.machines().map(|(id, _)| (id, self.zone(id))).filter(|(_, zone)| !zone.is_empty());
+        Cluster { tasks, cuts: Vec::new(), zones: zones.map(|(id, zone)| (id, zone.into())).collect() }
     }
 
     /// Adds each task's load, leaving out one plan on those that are `own`.

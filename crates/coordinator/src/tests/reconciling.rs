@@ -115,6 +115,32 @@ fn a_drained_only_copy_goes_to_a_parameter_task_though_a_compute_task_is_in_anot
     assert_eq!(passes(&world), 2, "one shard is copied, and then sealed");
 }
 
+/// The two parameter machines share a host, as a launcher may have it, and so do the others.
+fn put_on_two_hosts(world: &mut World) {
+    add_machine(world);
+    for (machine, address) in ["a:1", "a:2", "b:1", "b:2"].into_iter().enumerate() {
+        world.agents[machine].address = address;
+        world.disconnect(machine);
+        world.join(machine);
+    }
+    world.pass(seconds(5));
+}
+
+#[test]
+fn a_shards_copies_are_on_different_hosts_though_no_machine_has_a_label() {
+    for is_there_first in [false, true] {
+        let mut world = World::new();
+        let mut client = is_there_first.then(|| create(&mut world, &[variable("v", 0, 4, 2)]));
+        put_on_two_hosts(&mut world);
+        let client = client.get_or_insert_with(|| create(&mut world, &[variable("v", 0, 4, 2)]));
+        world.run(client, "a").unwrap();
+        world.pass(seconds(if is_there_first { 20 } else { 0 }));
+        let is_on_a = |name: &str| ["machine-0", "machine-1"].contains(&name);
+        let on_a = world.ledger.copies().map(|it| it.holders.iter().filter(|it| is_on_a(it.0)).count());
+        assert_eq!(Vec::from_iter(on_a), [1; 4]);
+    }
+}
+
 #[test]
 fn a_rolling_reboot_of_the_parameter_machines_ends_as_it_began() {
     let (mut world, mut client) = trained(variable("v", 0, 8, 2));

@@ -42,6 +42,7 @@ pub type StoreHook = Box<dyn FnMut(&StoreCall, &mut BTreeMap<String, Vec<u8>>)>;
 pub struct Agent {
     pub connection: Option<ConnectionId>,
     pub zone: &'static str,
+    pub address: &'static str,
     pub is_silent: bool,
     pub is_deaf: bool,
     /// While its link is thin, the passes of streams to it wait here.
@@ -604,7 +605,7 @@ impl World {
             host: Host { id: if self.has_many_hosts { machine as u64 } else { 0 }, ..Host::default() },
             name: format!("machine-{machine}"),
             incarnation: Incarnation(self.agents[machine].boots),
-            address: String::new(),
+            address: self.agents[machine].address.into(),
             upload_address: format!("machine-{machine}:1"),
             spare: false,
             can_abort: !self.agents[machine].is_of_protocol_11,
