@@ -59,6 +59,8 @@ impl Progress {
 #[derive(Debug)]
 pub(crate) struct Uploader {
     options: ClientOptions,
+    /// As PEM. They are trusted beside the system's.
+    authorities: Vec<u8>,
     /// They are built as they are needed, since each loads the system's certificates.
     lanes: Mutex<Vec<Arc<Lane>>>,
 }
@@ -85,8 +87,8 @@ impl Try {
 }
 
 impl Uploader {
-    pub fn new(options: ClientOptions) -> Self {
-        Self { options, lanes: Mutex::default() }
+    pub fn new(options: ClientOptions, authorities: Vec<u8>) -> Self {
+        Self { options, authorities, lanes: Mutex::default() }
     }
 
     pub async fn send(&self, request: HttpRequest, progress: Progress) -> Result<HttpResponse, HttpError> {
@@ -103,7 +105,7 @@ impl Uploader {
         if let Some(free) = lanes().iter().find(|lane| Arc::strong_count(lane) == 1) {
             return Ok(free.clone());
         }
-        let lane = Arc::new(Lane::new(&self.options)?);
+        let lane = Arc::new(Lane::new(&self.options, &self.authorities)?);
         lanes().push(lane.clone());
         Ok(lane)
     }
@@ -111,7 +113,7 @@ impl Uploader {
 
 impl Lane {
     /// It takes the settings that decide how the server is reached.
-    fn new(options: &ClientOptions) -> io::Result<Self> {
+    fn new(options: &ClientOptions, authorities: &[u8]) -> io::Result<Self> {
         let setting = |key| options.get_config_value(&key);
         let is_on = |key| {
             let value = setting(key).unwrap_or_default().to_ascii_lowercase();
@@ -132,6 +134,8 @@ impl Lane {
         if is_on(Key::NoSystemCertificates) {
             builder = builder.tls_certs_only([]);
         }
+        builder = builder
+            .tls_certs_merge(reqwest::Certificate::from_pem_bundle(authorities).map_err(io::Error::other)?);
         if let Some(limit) = setting(Key::ConnectTimeout) {
             builder = builder.connect_timeout(duration(limit)?);
         }

@@ -16,7 +16,7 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
-use object_store::{ClientOptions, CredentialProvider};
+use object_store::{Certificate, ClientOptions, CredentialProvider};
 
 use crate::progress::{Progress, Uploader};
 
@@ -82,13 +82,26 @@ struct Connector(Arc<Signer>);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let unusable = |source| object_store::Error::Generic { store: "S3", source };
+        let bundle = private_authorities().map_err(unusable)?;
+        let authorities = Certificate::from_pem_bundle(&bundle)?;
+        let trusting = authorities.into_iter().fold(options.clone(), ClientOptions::with_root_certificate);
+        let client = ReqwestConnector::default().connect(&trusting)?;
         Ok(HttpClient::new(Service {
             client,
-            uploader: Uploader::new(options.clone()),
+            uploader: Uploader::new(options.clone(), bundle),
             signer: self.0.clone(),
         }))
     }
+}
+
+/// The certificates that `AWS_CA_BUNDLE` names, as PEM. They are trusted beside the system's.
+fn private_authorities() -> Result<Vec<u8>, Box<dyn Error + Send + Sync>> {
+    let Some(path) = std::env::var_os("AWS_CA_BUNDLE").filter(|path| !path.is_empty()) else {
+        return Ok(Vec::new());
+    };
+    Ok(std::fs::read(&path)
+        .map_err(|error| format!("cannot read AWS_CA_BUNDLE, {}: {error}", path.display()))?)
 }
 
 #[derive(Debug)]
@@ -100,10 +113,11 @@ struct Service {
 
 impl Service {
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        match request.extensions().get::<Progress>().cloned() {
+        let answer = match request.extensions().get::<Progress>().cloned() {
             Some(progress) => self.uploader.send(request, progress).await,
             None => self.client.execute(request).await.map_err(retry_if_interrupted),
-        }
+        };
+        answer.map_err(name_why_unconnected)
     }
 }
 
@@ -123,6 +137,16 @@ impl HttpService for Service {
         let Some(time) = self.signer.learn(&response, signed_at) else { return Ok(response) };
         self.signer.redate(&mut request, &region, time).await?;
         self.send(request).await
+    }
+}
+
+/// The HTTP client says only that it could not send. The cause, such as a certificate that is not trusted, is at the end of the chain.
+fn name_why_unconnected(error: HttpError) -> HttpError {
+    match std::iter::successors(error.source(), |&it| it.source()).last() {
+        Some(cause) if error.kind() == HttpErrorKind::Connect => {
+            HttpError::new(HttpErrorKind::Connect, io::Error::other(format!("cannot connect: {cause}")))
+        }
+        _ => error,
     }
 }
 
