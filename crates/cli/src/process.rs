@@ -80,14 +80,6 @@ pub fn reap_all(patience: Duration) {
     }
 }
 
-/// The machine's memory, or its container's if that is less.
-pub fn memory_bytes() -> u64 {
-    let system = rustix::system::sysinfo();
-    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok();
-    let limit = limit.and_then(|text| text.trim().parse().ok()).unwrap_or(u64::MAX);
-    limit.min(system.totalram * u64::from(system.mem_unit))
-}
-
 /// The machine's name.
 pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into()

@@ -35,7 +35,7 @@ fn speed(text: &str) -> Result<f64, &'static str> {
 impl Offers {
     /// Fills in the memory limits that were not given, for this many tasks on this machine.
     pub fn sharing_memory(mut self, parameter_tasks: usize, compute_tasks: usize) -> Self {
-        let usable = crate::process::memory_bytes() / 4 * 3;
+        let usable = stepwise_client::memory_bytes() / 4 * 3;
         for (limits, tasks) in
             [(&mut self.parameter_memory, parameter_tasks), (&mut self.compute_memory, compute_tasks)]
         {

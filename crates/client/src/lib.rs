@@ -4,8 +4,10 @@
 //! it sockets and a clock. An [`UploadLink`] carries a large array around the leader.
 
 mod driver;
+mod memory;
 pub mod session;
 mod upload;
 
 pub use driver::{Client, Config, Pending, random, sockets};
+pub use memory::memory_bytes;
 pub use upload::UploadLink;
