@@ -27,7 +27,7 @@ from stepwise._session.remote import RemoteSession, connect
 from stepwise.errors import Error, LaunchError
 from stepwise.launch._forks import keep_from_forks
 from stepwise.launch._manager import Manager, Place, Request, Slot
-from stepwise.launch._nodes import LOG, Node, listen_host
+from stepwise.launch._nodes import LOG, Node, bracketed, listen_host
 from stepwise.launch._plan import Machine, Plan
 
 POLL_SECONDS = 0.1
@@ -114,7 +114,7 @@ class LaunchedCluster:
             self._masters.append(master)
             self._wait_until(master.locate)
             place = master.pin()
-            self._addresses.append(f"{place.address}:{place.port}")
+            self._addresses.append(f"{bracketed(place.address)}:{place.port}")
         self._remove_former_masters()
         self.address = ",".join(self._addresses)
         self._connection = Connection(self.address, None, self.data / "credentials" / "node")
@@ -192,7 +192,7 @@ class LaunchedCluster:
         return self._command("master", *where, *keeping, f"--data={self.data}/master-{index}")
 
     def _agent_command(self, machine: Machine, place: Place) -> list[str]:
-        where = f"--listen={listen_host(place.address)}:0", f"--advertise={place.address}"
+        where = f"--listen={listen_host(place.address)}:0", f"--advertise={bracketed(place.address)}"
         return self._command("agent", f"--join={self.address}", *where, *machine.flags)
 
     def _nodes(self) -> list[Node]:

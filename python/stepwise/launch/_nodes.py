@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import ipaddress
 import logging
+import socket
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -14,12 +16,19 @@ LOG = logging.getLogger("stepwise.launch")
 LONGEST_PAUSE_SECONDS = 60.0
 
 
+def bracketed(address: str) -> str:
+    """An address as it stands before a port."""
+    return f"[{address}]" if ":" in address and not address.startswith("[") else address
+
+
 def listen_host(address: str) -> str:
     """A name may mean loopback on its own host and the network elsewhere, so only a number is listened at."""
-    try:
-        return str(ipaddress.IPv4Address(address))
-    except ValueError:
-        return "0.0.0.0"
+    with contextlib.suppress(ValueError):
+        return bracketed(str(ipaddress.ip_address(address.strip("[]"))))
+    with contextlib.suppress(socket.gaierror):
+        if all(family == socket.AF_INET6 for family, *_ in socket.getaddrinfo(address, None)):
+            return "[::]"
+    return "0.0.0.0"
 
 
 @dataclass

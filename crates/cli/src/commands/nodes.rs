@@ -218,7 +218,8 @@ impl Agent {
         .concat();
         let Self { join, listen, spare, zone, read_roots, node: Node { advertise, insecure, .. }, .. } = self;
         // As a master does, so that one file can serve every machine.
-        let advertise = advertise.or_else(|| listen.starts_with("0.0.0.0:").then(process::host_name));
+        let is_everywhere = listen.parse().is_ok_and(|it: std::net::SocketAddr| it.ip().is_unspecified());
+        let advertise = advertise.or_else(|| is_everywhere.then(process::host_name));
         let config = AgentConfig {
             name,
             join,
