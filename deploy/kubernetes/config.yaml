@@ -17,14 +17,3 @@ data:
     [agent]
     join = ["stepwise-master-0.stepwise:7400", "stepwise-master-1.stepwise:7400", "stepwise-master-2.stepwise:7400"]
     listen = "0.0.0.0:7401"
----
-# For S3, drop this claim and its mounts, change `store` above, and put the keys in a Secret named stepwise-s3.
-apiVersion: v1
-kind: PersistentVolumeClaim
-metadata:
-  name: stepwise-store
-spec:
-  accessModes: [ReadWriteMany]
-  resources:
-    requests:
-      storage: 100Gi

@@ -11,7 +11,7 @@ from launches import ROOT, stepwise
 
 from stepwise._local import executable
 
-MANIFESTS = sorted((ROOT / "deploy/kubernetes").glob("*.yaml"))
+MANIFESTS = sorted((ROOT / "deploy/kubernetes").rglob("*.yaml"))
 UNITS = sorted((ROOT / "deploy/systemd").glob("*.service"))
 
 
@@ -39,6 +39,13 @@ def test_the_manifests_fit_the_schema(tmp_path):
         MANIFESTS[0].read_text().replace("replicas:", "replica:")
     )
     assert validate(misspelt).returncode != 0
+
+
+def test_deleting_the_clusters_manifests_deletes_no_volume():
+    deleted = [path for path in MANIFESTS if path.parent.name == "kubernetes"]
+    kinds = {it["kind"] for path in deleted for it in yaml.safe_load_all(path.read_text())}
+    assert "StatefulSet" in kinds and "PersistentVolumeClaim" not in kinds
+    assert [it["metadata"]["name"] for it in objects("PersistentVolumeClaim")] == ["stepwise-store"]
 
 
 def test_the_manifests_give_valid_flags_and_configuration(tmp_path):
