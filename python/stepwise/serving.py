@@ -50,6 +50,8 @@ class Export:
     """Tells the values of `checkpoint` from any others. An id does not, since every store has the same."""
     since_digest: str | None
     """For a delta, the digest of the export that it applies to."""
+    dtypes: dict[str, str]
+    """The type in which each variable of `shapes` is exported."""
 
 
 class Rows(NamedTuple):
@@ -120,18 +122,28 @@ def describe(location: Location) -> Export:
     """What the export or the delta in a folder or a bucket is of."""
     shipment = _core.Shipment(os.fspath(location))
     index = json.loads(shipment.index())
-    shapes = {name: tuple(it["shape"]) for name, it in index["export"]["variables"].items()}
+    shapes, dtypes = _shapes_and_types(index["export"])
     dropped = tuple(index.get("delta", {}).get("dropped", ()))
-    return Export(**json.loads(shipment.summary()), shapes=shapes, dropped=dropped)
+    return Export(**json.loads(shipment.summary()), shapes=shapes, dropped=dropped, dtypes=dtypes)
 
 
-def read(location: Location) -> Iterator[Rows]:
+def _shapes_and_types(export: dict[str, Any]) -> tuple[dict[str, tuple[int, ...]], dict[str, str]]:
+    variables = export["variables"].items()
+    return {name: tuple(it["shape"]) for name, it in variables}, {name: it["dtype"] for name, it in variables}
+
+
+def read(location: Location, *, onto: Export | Location | None = None) -> Iterator[Rows]:
     """The rows of a delta or an export, a file at a time. A large variable comes in several lots.
+
+    A delta needs `onto`: the export or the delta that you last read, as its location or as `describe` gave
+    it. If this delta does not follow that one, `InvalidRequest` is raised before any row is given.
 
     NumPy has no bfloat16, so such values come as the float32 numbers that equal them.
     """
     shipment = _core.Shipment(os.fspath(location))
     index = json.loads(shipment.index())
+    if "delta" in index:
+        _check_base(index["delta"]["base"], onto)
     count = len(index.get("delta", index["export"])["files"])
     return (rows for position in range(count) for rows in _rows_in(shipment, index, position))
 
@@ -166,6 +178,22 @@ def check(location: Location) -> None:
     count = json.loads(shipment.summary())["files"]
     with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
         list(pool.map(lambda position: len(shipment.read(position)), range(count)))
+
+
+def _check_base(base: dict[str, Any], onto: Export | Location | None) -> None:
+    if onto is None:
+        raise InvalidRequest(
+            "a delta's rows are right only on its own base, so pass onto=, the export or delta that you hold"
+        )
+    held = onto if isinstance(onto, Export) else describe(onto)
+    # The digests of format 1 are the first halves of later ones.
+    if not held.digest.startswith(base["digest"]) and not base["digest"].startswith(held.digest):
+        raise InvalidRequest(
+            f"the delta starts from the checkpoint {base['checkpoint']} of '{base['workspace']}', which is "
+            f"not the {held.checkpoint} of '{held.workspace}' that you hold"
+        )
+    if (held.shapes, held.dtypes) != _shapes_and_types(base):
+        raise InvalidRequest("the delta was exported with other variables or types than those that you hold")
 
 
 def _rows_in(shipment: _core.Shipment, index: dict[str, Any], position: int) -> Iterator[Rows]:

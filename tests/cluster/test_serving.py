@@ -124,7 +124,10 @@ def test_a_delta_between_any_two_checkpoints_gives_the_full_export(week, export,
         assert not sw.serving.apply(served, delta)
         assert files(served) == files(tmp_path / new)
         assert set(sw.serving.describe(delta).dropped) == set(nights[old]) - set(nights[new])
-        lots = list(sw.serving.read(delta))
+        lots = list(sw.serving.read(delta, onto=tmp_path / old))
+        for other in (None, *(tmp_path / it for it in nights if bits(nights[it]) != bits(nights[old]))):
+            with pytest.raises(sw.InvalidRequest, match=r"pass onto=|that you hold"):
+                sw.serving.read(delta, onto=other)
         for name, value in nights[new].items():
             before, own = nights[old].get(name), [it for it in lots if it.name == name]
             assert all(value[it.ids].tobytes() == it.rows.tobytes() for it in own)
@@ -295,6 +298,14 @@ def test_a_damaged_delta_or_an_altered_base_changes_nothing(export):
         assert files(base) == before
         path.write_bytes(sound)
     assert sw.serving.apply(base, delta)
+
+
+@pytest.mark.parametrize("how", [{"dtype": "bfloat16"}, {"variables": "frozen"}])
+def test_a_delta_is_not_read_onto_an_export_that_was_made_with_other_options(export, how):
+    delta = export("delta", "added", since="trained", **how)
+    sw.serving.read(delta, onto=sw.serving.describe(export("alike", "trained", **how)))
+    with pytest.raises(sw.InvalidRequest, match="other variables or types"):
+        sw.serving.read(delta, onto=export("base", "trained"))
 
 
 def test_damage_to_an_export_is_found_by_its_reader_even_after_a_delta(export):
