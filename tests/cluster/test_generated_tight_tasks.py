@@ -19,7 +19,7 @@ from waiting import eventually
 import stepwise as sw
 
 TASK_MIB, MACHINES, WIDTH = 48, 3, 64
-ONCE_FAILED = [33, 126]
+ONCE_FAILED = [33, 92, 126]
 
 
 class Model:

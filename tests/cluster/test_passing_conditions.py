@@ -1,6 +1,5 @@
 """Changes of a variable's shards wait out what passes, and fail no call that has nothing to do with them."""
 
-import re
 from concurrent.futures import wait
 
 import pytest
@@ -17,24 +16,12 @@ def cluster():
         yield cluster
 
 
-def test_a_long_step_outlasts_another_sessions_new_copies():
-    """A machine that stalls restarts it too, and those faults may rightly fail it. It then starts afresh."""
-
-    def error_beside_new_copies(cluster):
-        other, long = cluster.session("w"), counting_step(cluster.session("w")).submit(FOR_EVER)
-        for index in range(20):
-            for copies in 1, 2:
-                error_of(adder(other, f"v{index}", (8,), copies=copies).run)
-            if wait([long], 2).done:
-                return repr(long.exception())
-        return None
-
-    for _ in range(4):
-        with sw.local(3, 2, machines=5) as cluster:
-            error = error_beside_new_copies(cluster)
-            if not error or not re.search("suspecting a|a machine is slow", cluster.leader().log.read_text()):
-                break
-    assert not error
+def test_a_long_step_outlasts_another_sessions_new_copies(cluster):
+    other, long = cluster.session("w"), counting_step(cluster.session("w")).submit(FOR_EVER)
+    for index in range(20):
+        for copies in 1, 2:
+            error_of(adder(other, f"v{index}", (8,), copies=copies).run)
+        assert wait([long], 2).not_done, repr(long.done() and long.exception())
 
 
 def test_a_read_outlasts_the_reshard_of_another_variable(cluster, monkeypatch):

@@ -1,7 +1,4 @@
-"""The scenario of notices, with one copy and no second fault.
-
-With two copies, the repairs behind its dense steps can take most of the 100 s that a scenario has to settle.
-"""
+"""The scenario of notices, with no second fault."""
 
 import subprocess
 
@@ -17,6 +14,6 @@ SHAPES_A_LINK = "ip link add trial type veth && tc qdisc add dev trial root htb"
 def test_a_notice_on_a_limited_link_loses_no_step(tmp_path):
     if subprocess.run([*UNSHARE, "sh", "-c", SHAPES_A_LINK], capture_output=True).returncode:
         pytest.skip("links cannot be given a speed here")
-    violations, summary = check(record("chains", tmp_path, "--faults notices --only nothing_else --copies 1"))
+    violations, summary = check(record("chains", tmp_path, "--faults notices --only nothing_else"))
     assert violations == {}
-    assert summary["cases"]["drains_lose_nothing"] == summary["cases"]["serial"] == 1
+    assert summary["cases"]["drains_lose_nothing"] == summary["cases"]["serial"] == 2
