@@ -112,6 +112,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 ## Running it
 
+- [Four defaults that the guides only warned of](defaults-that-were-warnings.md)
 - [Splitting the crates](splitting-the-crates.md), and [dividing the coordinator](dividing-the-coordinator.md)
 - [Local clusters](local-clusters.md), and [launchers](launchers.md)
 - [Waiting for parameter tasks](waiting-for-parameter-tasks.md)
