@@ -24,7 +24,8 @@ SCRIPTS.mkdir(parents=True, exist_ok=True)
 
 
 def _build_executable() -> None:
-    command = ["cargo", "build", "--release", "-p", "stepwise-cli"]
+    # Naming the extension's package too gives the libraries the features that maturin will then ask for.
+    command = ["cargo", "build", "--release", "--bin=stepwise", "-p=stepwise-cli", "-p=stepwise-python"]
     output = subprocess.check_output([*command, "--message-format=json-render-diagnostics"], text=True)
     (built,) = filter(None, (json.loads(line).get("executable") for line in output.splitlines()))
     shutil.copy2(built, SCRIPTS)
