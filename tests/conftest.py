@@ -4,6 +4,8 @@ import os
 import signal
 from pathlib import Path
 
+import pytest
+
 # The fault harness is not installed, and the processes that tests start need to find it too.
 TOOLS = str(Path(__file__).parents[1] / "tools")
 os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [TOOLS, os.environ.get("PYTHONPATH")]))
@@ -23,7 +25,14 @@ SLOWEST = (
     *("test_vanished_client", "test_dashboard", "test_worker_faults", "test_conformance"),
 )
 
+# The folders and files that `./check --quick` runs.
+QUICK = {"tests", "graph", "test_session"}
 
+
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
+    for item in items:
+        if QUICK & {item.path.parent.name, item.path.stem}:
+            item.add_marker("quick")
     ranks = {name: rank for rank, name in enumerate(SLOWEST)}
     items.sort(key=lambda item: ranks.get(item.path.stem, len(ranks)))

@@ -1,4 +1,4 @@
-"""These tests need PyTorch, so `scripts/check-torch` runs them and `./check` does not."""
+"""These tests need PyTorch, so `scripts/check-torch` runs them, in an environment that has it."""
 
 import importlib.util
 
