@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::client::{CallId, DamagedPart, SessionId};
+use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::keeps::Keep;
 use stepwise_protocol::{Generation, ShardId, StepNumber, Ticket, VariableId, Version};
 
@@ -30,9 +31,19 @@ pub struct Cut {
 impl Cut {
     /// The workspace as it is now, which these pins keep on the shards.
     pub fn of(metadata: &Metadata, pins: Vec<Ticket>) -> Self {
-        let versions = metadata.catalog.iter().map(|(&id, entry)| (id, entry.version)).collect();
-        let shard_versions =
-            metadata.catalog.iter().map(|(&id, entry)| (id, entry.shard_versions.clone())).collect();
+        Self::of_variables(metadata, metadata.catalog.keys().copied(), pins)
+    }
+
+    /// The same for only these variables, as far as they exist.
+    pub fn of_variables(
+        metadata: &Metadata,
+        variables: impl IntoIterator<Item = VariableId>,
+        pins: Vec<Ticket>,
+    ) -> Self {
+        let entries = variables.into_iter().filter_map(|id| Some((id, metadata.catalog.get(&id)?)));
+        let (versions, shard_versions): (BTreeMap<_, _>, _) =
+            entries.map(|(id, it)| ((id, it.version), (id, it.shard_versions.clone()))).unzip();
+        count_work(versions.len());
         Self { pins, head: metadata.head, versions, shard_versions }
     }
 
@@ -43,8 +54,7 @@ impl Cut {
 
     /// Follows a rollback that lost nothing. Says whether the state that this cut names is still there.
     pub fn renew(&mut self, metadata: &Metadata, pins: Vec<Ticket>) -> bool {
-        let mut renewed = Self::of(metadata, pins);
-        renewed.versions.retain(|id, _| self.versions.contains_key(id));
+        let renewed = Self::of_variables(metadata, self.versions.keys().copied(), pins);
         std::mem::replace(self, renewed).head == metadata.head
     }
 

@@ -30,6 +30,8 @@ pub enum Probe {
     RowsReadAgain,
     /// A read that pinned nothing found that its version had gone.
     PeekCameTooLate,
+    /// A read whose task was late was asked of another copy.
+    ReadHedged,
     // Durability.
     /// A leader found that the fence it tried to create was there already.
     TokenTaken,

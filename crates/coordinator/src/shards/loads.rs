@@ -323,6 +323,19 @@ impl Shards {
         }
     }
 
+    /// The tasks that could answer for a committed version just now, the home first.
+    pub fn ready_holders(
+        &self,
+        cx: &Context,
+        shard: ShardId,
+        version: Version,
+    ) -> impl Iterator<Item = TaskId> {
+        let entry = cx.metadata(self.id).catalog.get(&shard.variable);
+        entry.into_iter().flat_map(move |entry| entry.holders(shard.index)).filter(move |&task| {
+            self.is_sound(cx, shard, task) && self.states.made_at.get(&(shard, task)) <= Some(&version)
+        })
+    }
+
     pub fn give_chore(
         &mut self,
         cx: &mut Context,

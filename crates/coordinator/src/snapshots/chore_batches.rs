@@ -1,4 +1,7 @@
 //! Runs a chore on each of some shards, at versions that are committed and pinned, and gathers the outputs.
+//!
+//! Every copy of a shard has each committed version, so a read need not wait to learn whether a silent task is lost. It is *hedged*:
+//! another copy is asked too, and the first answer counts. Later reads avoid that task until it has answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,9 +10,11 @@ use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{Error, SaveProgress};
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{ChoreId, ShardId, Version, WorkspaceId};
 
 use super::store_watch::StoreWatch;
+use crate::TICK;
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::shards::Shards;
@@ -22,6 +27,8 @@ stepwise_tensor::id! {
 
 /// How soon a task that lacked its shard, or room for a read, is asked again. By then the leader has usually learnt why it lacked a shard.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// A small read is hedged once its task has been asked this long ago. A large one is only if its task is suspected.
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
 
 /// A chore batch's business with one shard.
 #[derive(Debug)]
@@ -57,10 +64,23 @@ struct ChoreBatch {
     progress: BTreeMap<usize, SaveProgress>,
 }
 
+/// A shard chore that a task has been given.
+#[derive(Clone, Copy, Debug)]
+struct Given {
+    task: TaskId,
+    batch: ChoreBatchId,
+    shard_chore: usize,
+    at: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct ChoreBatches {
     chore_batches: BTreeMap<ChoreBatchId, ChoreBatch>,
-    chores: BTreeMap<ChoreId, (TaskId, ChoreBatchId, usize)>,
+    chores: BTreeMap<ChoreId, Given>,
+    /// The unanswered chores that have been hedged. They do not count as outstanding, and may outlast their batches.
+    hedged: BTreeMap<ChoreId, Given>,
+    /// When chores were last looked through for that.
+    hedged_at: Duration,
     /// What chore batches have been found waiting for, since [`Self::take_waits`] was last called.
     waits: Vec<(ChoreBatchId, Wait)>,
 }
@@ -132,13 +152,13 @@ impl ChoreBatches {
 
     pub fn cancel(&mut self, cx: &mut Context, id: ChoreBatchId) {
         self.chore_batches.remove(&id);
-        for (chore, _) in self.chores.extract_if(.., |_, (_, chore_batch, _)| *chore_batch == id) {
+        for (chore, _) in self.chores.extract_if(.., |_, given| given.batch == id) {
             cx.chores.remove(&chore);
         }
     }
 
     pub fn batch_of(&self, chore: ChoreId) -> Option<ChoreBatchId> {
-        self.chores.get(&chore).map(|&(_, id, _)| id)
+        self.chores.get(&chore).map(|given| given.batch)
     }
 
     /// How many shards a chore batch concerns.
@@ -148,8 +168,8 @@ impl ChoreBatches {
 
     /// The task of each shard that is being saved.
     pub fn saving_tasks(&self) -> impl Iterator<Item = TaskId> {
-        let saves = self.chores.values().filter(|(_, batch, _)| self.chore_batches[batch].saver.is_some());
-        saves.map(|&(task, ..)| task)
+        let saves = self.chores.values().filter(|given| self.chore_batches[&given.batch].saver.is_some());
+        saves.map(|given| given.task)
     }
 
     pub fn has_found_spent(&self, id: ChoreBatchId) -> bool {
@@ -194,10 +214,10 @@ impl ChoreBatches {
     }
 
     pub fn save_progressed(&mut self, chore: ChoreId, progress: SaveProgress) {
-        if let Some((_, id, shard_chore)) = self.chores.get(&chore)
-            && let Some(chore_batch) = self.chore_batches.get_mut(id)
+        if let Some(given) = self.chores.get(&chore)
+            && let Some(chore_batch) = self.chore_batches.get_mut(&given.batch)
         {
-            chore_batch.note_progress(*shard_chore, progress);
+            chore_batch.note_progress(given.shard_chore, progress);
         }
     }
 
@@ -205,7 +225,7 @@ impl ChoreBatches {
     /// always late, and the batch gets on meanwhile. One that has no chore out is waiting for its shards' homes to answer.
     pub fn stalled(&self, cx: &Context, shards: &Shards) -> BTreeMap<ChoreBatchId, (Duration, String)> {
         let (mut stalled, mut moving) = (BTreeMap::new(), BTreeSet::new());
-        for &(task, id, _) in self.chores.values() {
+        for &Given { task, batch: id, .. } in self.chores.values() {
             match cx.silence_among(|suspect| suspect.includes(task)) {
                 Some(silence) => drop(stalled.insert(id, silence)),
                 None => drop(moving.insert(id)),
@@ -230,19 +250,87 @@ impl ChoreBatches {
 
     /// Takes back the chores that a fault has ended, to give them again when their shards are back.
     pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
-        for (chore, (_, id, shard_chore)) in self.chores.extract_if(.., |_, (task, ..)| fault.stops(*task)) {
+        for (chore, given) in self.chores.extract_if(.., |_, given| fault.stops(given.task)) {
             cx.chores.remove(&chore);
-            let chore_batch =
-                self.chore_batches.get_mut(&id).expect("cancelling a chore batch forgets its chores");
+            let chore_batch = self
+                .chore_batches
+                .get_mut(&given.batch)
+                .expect("cancelling a chore batch forgets its chores");
             chore_batch.outstanding -= 1;
-            chore_batch.unsent.push(shard_chore);
+            chore_batch.unsent.push(given.shard_chore);
+        }
+        for (chore, _) in self.hedged.extract_if(.., |_, given| fault.stops(given.task)) {
+            cx.chores.remove(&chore);
         }
     }
 
-    pub fn chore_ended(&mut self, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>, now: Duration) {
-        let Some((_, id, shard_chore)) = self.chores.remove(&chore) else { return };
-        let chore_batch =
-            self.chore_batches.get_mut(&id).expect("cancelling a chore batch forgets its chores");
+    /// The copy to read from, if any can answer and is not late with an earlier read.
+    fn prompt_holder(&self, cx: &Context, shards: &Shards, wanted: &ShardChore) -> Option<TaskId> {
+        let mut holders = shards.ready_holders(cx, wanted.shard, wanted.version);
+        holders.find(|&task| self.hedged.values().all(|given| given.task != task))
+    }
+
+    /// Has the reads that are late asked of another copy, where there is one.
+    pub fn hedge_reads(&mut self, cx: &Context, shards: &Shards) {
+        if self.chores.is_empty() || cx.now - self.hedged_at < TICK / 2 {
+            return;
+        }
+        self.hedged_at = cx.now;
+        let late_tasks = BTreeSet::from_iter(self.hedged.values().map(|given| given.task));
+        let is_due = |_: &_, given: &mut Given| {
+            let wanted = &self.chore_batches[&given.batch].shard_chores[given.shard_chore];
+            let is_late = match wanted.chore {
+                Some(Chore::Read(_)) => cx.now - given.at >= HEDGE_AFTER || late_tasks.contains(&given.task),
+                Some(Chore::Deposit(_)) => cx.outage(given.task).is_some(),
+                _ => false,
+            };
+            let is_other = |task| task != given.task && !late_tasks.contains(&task);
+            is_late && shards.ready_holders(cx, wanted.shard, wanted.version).any(is_other)
+        };
+        for (chore, given) in Vec::from_iter(self.chores.extract_if(.., is_due)) {
+            Probe::ReadHedged.hit();
+            let chore_batch = self.chore_batches.get_mut(&given.batch).expect("it had a chore");
+            chore_batch.outstanding -= 1;
+            chore_batch.unsent.push(given.shard_chore);
+            self.hedged.insert(chore, given);
+        }
+    }
+
+    /// Takes the rows that a task has given late, unless another has given them first. A parcel is let go, since it has no reader.
+    fn hedged_chore_ended(
+        &mut self,
+        cx: &mut Context,
+        late: Given,
+        outcome: Result<ChoreOutput, ChoreError>,
+    ) {
+        let (Some(chore_batch), Ok(rows @ ChoreOutput::Rows(_))) =
+            (self.chore_batches.get_mut(&late.batch), outcome)
+        else {
+            return;
+        };
+        chore_batch.shard_chores[late.shard_chore].output = Some(rows);
+        chore_batch.unsent.retain(|&unsent| unsent != late.shard_chore);
+        let is_twin = |_: &_, it: &mut Given| (it.batch, it.shard_chore) == (late.batch, late.shard_chore);
+        for (twin, _) in self.chores.extract_if(.., is_twin) {
+            cx.chores.remove(&twin);
+            chore_batch.outstanding -= 1;
+        }
+    }
+
+    pub fn chore_ended(
+        &mut self,
+        cx: &mut Context,
+        chore: ChoreId,
+        outcome: Result<ChoreOutput, ChoreError>,
+    ) {
+        if let Some(late) = self.hedged.remove(&chore) {
+            return self.hedged_chore_ended(cx, late, outcome);
+        }
+        let Some(Given { batch, shard_chore, .. }) = self.chores.remove(&chore) else { return };
+        let (chore_batch, now) = (
+            self.chore_batches.get_mut(&batch).expect("cancelling a chore batch forgets its chores"),
+            cx.now,
+        );
         chore_batch.outstanding -= 1;
         match outcome {
             Ok(output) => {
@@ -342,21 +430,23 @@ impl ChoreBatches {
         index: usize,
     ) -> Result<(), Wait> {
         let shard_chore = &chore_batch.shard_chores[index];
-        let home = shards
-            .find_version(cx, shard_chore.shard, shard_chore.version)
+        let is_read = matches!(shard_chore.chore, Some(Chore::Read(_) | Chore::Deposit(_)));
+        let prompt = is_read.then(|| self.prompt_holder(cx, shards, shard_chore)).flatten();
+        let task = prompt
+            .map_or_else(|| shards.find_version(cx, shard_chore.shard, shard_chore.version), Ok)
             .inspect_err(|_| chore_batch.unsent.push(index))?;
         if shard_chore.chore.is_some() && chore_batch.is_full() {
             chore_batch.unsent.push(index);
         } else if let Some(mut chore) = shard_chore.chore.clone() {
             let term = cx.leadership.term;
-            let chore = shards.give_chore(cx, home, (shard_chore.shard, shard_chore.version), |id| {
+            let chore = shards.give_chore(cx, task, (shard_chore.shard, shard_chore.version), |id| {
                 // An earlier try that was given up may still be writing, so each has names of its own.
                 if let Chore::Save(order) = &mut chore {
                     order.prefix = format!("{}{term}.{id}-", order.prefix);
                 }
                 chore
             });
-            self.chores.insert(chore, (home, id, index));
+            self.chores.insert(chore, Given { task, batch: id, shard_chore: index, at: cx.now });
             chore_batch.outstanding += 1;
         }
         Ok(())

@@ -28,7 +28,7 @@ use stepwise_protocol::{ChoreId, Ticket, VariableId, Version, WorkspaceId};
 use self::checkpoint_check::CheckpointCheck;
 use self::chore_batches::{ChoreBatchId, ChoreBatches};
 use self::reads::Reads;
-pub use self::reads::describe_variables;
+pub use self::reads::{MOST_LISTED_VARIABLES, describe_variables};
 use self::repairs::RepairTimer;
 pub use self::save_queue::Purpose;
 use self::save_queue::{Save, Saves, Stage};
@@ -194,7 +194,7 @@ impl Snapshots {
         } else if self.scrubber.awaits(chore) {
             self.scrubber.chore_ended(cx, chore, outcome);
         } else {
-            self.chore_batches.chore_ended(chore, outcome, cx.now);
+            self.chore_batches.chore_ended(cx, chore, outcome);
         }
     }
 

@@ -31,7 +31,7 @@ const READS: usize = 1024;
 /// Later reads wait while those that have begun concern this many shards.
 const SHARDS_BEING_READ: usize = 2048;
 /// A snapshot of more variables than this pins the whole workspace, since every launch lists what is pinned.
-const MOST_LISTED_VARIABLES: usize = 16;
+pub const MOST_LISTED_VARIABLES: usize = 16;
 /// Shards keep old rows for a snapshot, so a stalled client must not hold one for ever.
 const SNAPSHOT_IDLE: Duration = Duration::from_secs(120);
 
@@ -150,14 +150,15 @@ impl Snapshots {
             (cx.metadata(self.id), wanted.filter(|it| it.len() <= MOST_LISTED_VARIABLES));
         let find = |(name, rows): (String, _)| Some((metadata.variable(&name)?.0, rows));
         let listed = wanted.map(|wanted| wanted.into_iter().filter_map(find).collect::<Arc<[_]>>());
-        let variables = match &listed {
-            Some(listed) => listed.iter().map(|(id, _)| describe(cx, self.id, *id)).collect(),
-            None => describe_variables(cx, self.id),
+        let ids: Vec<_> = match &listed {
+            Some(listed) => listed.iter().map(|(id, _)| *id).collect(),
+            None => metadata.catalog.keys().copied().collect(),
         };
+        let variables = ids.iter().map(|&id| describe(cx, self.id, id)).collect();
         let snapshot = Snapshot {
             pinned: listed.map_or(Pinned::All, Pinned::Rows),
             connection: caller.connection,
-            cut: Arc::new(Cut::of(cx.metadata(self.id), present.to_vec())),
+            cut: Arc::new(Cut::of_variables(metadata, ids, present.to_vec())),
             used_at: cx.now,
         };
         self.reads.snapshots.insert(id, snapshot);
@@ -177,8 +178,10 @@ impl Snapshots {
             self.reads.snapshots.get_mut(&snapshot).filter(|held| held.connection == caller.connection);
         let snapshot = snapshot.ok_or_else(Error::snapshot_gone)?;
         snapshot.used_at = cx.now;
-        let found =
-            cx.metadata(self.id).variable(name).filter(|(id, _)| snapshot.cut.versions.contains_key(id));
+        // One of some rows refuses any others by itself.
+        let may_have =
+            |id: &_| matches!(snapshot.pinned, Pinned::Rows(_)) || snapshot.cut.versions.contains_key(id);
+        let found = cx.metadata(self.id).variable(name).filter(|(id, _)| may_have(id));
         let (variable, _) = found.ok_or_else(|| Error::Invalid(format!("there is no variable '{name}'")))?;
         let source = (snapshot.cut.clone(), snapshot.pinned.clone());
         self.begin_read(cx, budget, (session, caller), source, variable, rows)
@@ -198,7 +201,8 @@ impl Snapshots {
         let found =
             cx.metadata(self.id).variable(name).filter(|(_, it)| is_expected(&it.declaration.variable));
         let Some((variable, _)) = found else { return Ok(Some(Reply::Done)) };
-        let source = (Arc::new(Cut::of(cx.metadata(self.id), present)), Pinned::Nothing);
+        let source =
+            (Arc::new(Cut::of_variables(cx.metadata(self.id), [variable], present)), Pinned::Nothing);
         self.begin_read(cx, budget, reader, source, variable, rows).map(|()| None)
     }
 
@@ -241,6 +245,7 @@ impl Snapshots {
     }
 
     pub fn advance_reads(&mut self, cx: &mut Context, shards: &mut Shards) {
+        self.chore_batches.hedge_reads(cx, shards);
         let mut shards_being_read = 0;
         for mut read in std::mem::take(&mut self.reads.under_way) {
             let Some(entry) = cx.metadata(self.id).catalog.get(&read.variable) else {
@@ -314,10 +319,9 @@ impl Snapshots {
         old: Version,
         new: Version,
     ) {
-        self.reads.snapshots.retain(|_, Snapshot { cut, pinned, .. }| {
-            let is_of_others = matches!(pinned, Pinned::Rows(rows) if rows.iter().all(|it| it.0 != variable));
-            is_of_others || Arc::make_mut(cut).follow(variable, old, new)
-        });
+        self.reads
+            .snapshots
+            .retain(|_, snapshot| Arc::make_mut(&mut snapshot.cut).follow(variable, old, new));
         self.reads.under_way.retain_mut(|read| {
             if read.variable != variable {
                 return true;

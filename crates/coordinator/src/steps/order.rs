@@ -9,7 +9,7 @@
 //! is given a *reserved number*, which is set aside at once and filled if it succeeds. Shards keep its versions pinned
 //! meanwhile. If the epoch ends first the number is never used, and the step runs again with a later one.
 //!
-//! A reader cannot be given one while a step whose writes it reads has none: see `readers`.
+//! Most readers do not wait for the writers that were launched before them either: see `readers`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -58,6 +58,8 @@ pub struct Order {
     pub successions: Successions,
     /// The last ticket given in this epoch.
     launched: Ticket,
+    /// The highest ticket of a write that has committed in this term.
+    written: Ticket,
     /// The highest ticket whose commit is durable. For each commit since, its record's position, its ticket,
     /// and its plan if it wrote anything.
     durable: Ticket,
@@ -82,7 +84,7 @@ pub struct Attempt {
     pub parcel: Option<FetchParcel>,
     /// The number set aside for it, if it only reads and a writer has overtaken it.
     pub reserved_number: Option<StepNumber>,
-    /// If it was launched ahead of the running writers, the pins that keep the versions which it reads.
+    /// If it was launched ahead of the running writers, the pins that keep the versions which it reads once one of them commits.
     pub pins: Vec<Ticket>,
     /// Whether it was refused memory or uses a dropped variable, and its step only waits for the next epoch.
     pub is_withdrawn: bool,
@@ -288,6 +290,9 @@ impl Order {
     /// Notes that this ticket's commit will be durable with the record at this position.
     pub fn note_recorded(&mut self, position: u64, ticket: Ticket, writer: Option<PlanId>) {
         self.recorded.push_back((position, ticket, writer));
+        if writer.is_some() {
+            self.written = self.written.max(ticket);
+        }
     }
 
     pub fn note_durable(&mut self, is_durable: impl Fn(u64) -> bool) {
@@ -304,9 +309,10 @@ impl Order {
             self.recorded.iter().map(|&(_, ticket, _)| ticket).filter(|&ticket| ticket < self.durable);
         // Rule: a reader that has been overtaken still reads the versions that it was launched with.
         let seated = self.slots.iter().filter(|slot| slot.is_out_of_the_way());
-        let seated = seated.filter_map(|slot| Some(slot.attempt.as_ref()?.key.ticket));
-        let ahead = self.attempts().flat_map(|attempt| attempt.pins.iter().copied());
-        let mut pins: Vec<_> = pins.chain(seated).chain(ahead).collect();
+        let seated = seated.filter_map(|slot| slot.attempt.as_ref()).flat_map(|attempt| {
+            if attempt.goes_ahead() { &attempt.pins[..] } else { std::slice::from_ref(&attempt.key.ticket) }
+        });
+        let mut pins: Vec<_> = pins.chain(seated.copied()).collect();
         pins.sort_unstable();
         pins.dedup();
         Watermark {
@@ -321,16 +327,24 @@ impl Order {
 
     /// The pins that keep every variable's last committed version: a variable that an overtaken step writes is
     /// still as it was before that step. Only the first such step of each variable needs a pin, and every shard keeps its
-    /// changed rows once for each.
+    /// changed rows once for each. One pin serves for all the writers that only readers have overtaken.
     pub fn pins_of_present(&self, state: &WorkspaceState) -> Vec<Ticket> {
-        let mut written = FxHashSet::default();
-        let writers = self.attempts().filter(|attempt| {
-            let known = written.len();
-            written.extend(attempt.route.writes.iter().copied());
-            written.len() > known
-        });
-        let overtaken = writers.map(|attempt| attempt.key.ticket).filter(|&ticket| ticket < state.ticket);
-        overtaken.map(|ticket| Ticket(ticket.0 - 1)).chain([state.ticket]).collect()
+        let (mut pins, mut written) = (Vec::new(), FxHashSet::default());
+        // A variable's first version has the last ticket that had committed when it was made, which may be a reader's.
+        let created = state.metadata.catalog.last_key_value().map(|(_, newest)| newest.loaded.ticket);
+        let last_change = self.written.max(created.unwrap_or_default());
+        let writers = self.attempts().filter(|attempt| !attempt.route.writes.is_empty());
+        for Attempt { key, route, .. } in writers.take_while(|attempt| attempt.key.ticket < state.ticket) {
+            let (known, before) = (written.len(), Ticket(key.ticket.0 - 1));
+            if key.ticket > last_change {
+                pins.push(before);
+                return pins;
+            }
+            written.extend(route.writes.iter().copied());
+            pins.extend((written.len() > known).then_some(before));
+        }
+        pins.push(state.ticket);
+        pins
     }
 
     /// The first slot whose outcome is known and final.
@@ -397,7 +411,7 @@ impl Order {
     }
 
     /// Those of `readers` that read what the slot writes, and any before them in their sessions.
-    fn readers_before(&self, slot: &Slot, mut readers: Vec<usize>) -> Vec<usize> {
+    pub(super) fn readers_before(&self, slot: &Slot, mut readers: Vec<usize>) -> Vec<usize> {
         let Some(Attempt { route, outcome: Some(Ok(_)), .. }) = &slot.attempt else { return Vec::new() };
         let mut sessions = FxHashSet::default();
         readers.reverse();

@@ -1,9 +1,11 @@
-//! Keeps a step that writes nothing from holding back other sessions' steps.
+//! Keeps a step that writes nothing from waiting for other sessions' steps, and from holding them back.
 //!
-//! A reader is launched on the newest versions, and can be given no number until their writers have theirs. Meanwhile no later
-//! writer of anything that it reads can commit. If that may last, the reader *gives way*: it is taken back, and once its own
-//! session's earlier steps have their numbers it *goes ahead* of the running writers. It then reads the committed versions, and can be
-//! given a number at any time, so it never gives way twice.
+//! A reader *goes ahead* of the running writers: it reads the committed versions, which have every step that anyone has been told
+//! of. It can then be given a number at any time, and is given one before any write of what it reads commits.
+//!
+//! One that has a writer of its own session before it must see that. So it *follows*: it is launched on the newest versions, and can
+//! be given no number until their writers have theirs. Meanwhile no later writer of anything that it reads can commit. If that may
+//! last, it *gives way*: it is taken back, and goes ahead once its own session's earlier steps have their numbers.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,8 +14,9 @@ use stepwise_protocol::client::SessionId;
 
 use super::Steps;
 use super::order::{Attempt, Slot};
-use super::requests::RequestKind;
+use super::requests::{RequestKind, SubmittedStep};
 use crate::context::Context;
+use crate::plans::Route;
 
 /// No reader is taken back until a step has run for this long, since a short wait costs less than a second attempt.
 const LONG_RUN: Duration = Duration::from_millis(500);
@@ -47,22 +50,31 @@ impl Steps {
         !taken.is_empty()
     }
 
-    /// Whether all of a session's slots have their numbers, need none, or go ahead.
-    pub(super) fn is_out_of_the_way(&self, id: SessionId) -> bool {
-        let mut own = self.order.slots.iter().filter(|slot| slot.pending.session == id);
-        own.all(|slot| slot.is_out_of_the_way() || slot.attempt.as_ref().is_some_and(Attempt::goes_ahead))
+    /// Whether a session's next step goes ahead. There is no answer if it is to wait until it can.
+    pub(super) fn may_go_ahead(&self, id: SessionId, step: &SubmittedStep, route: &Route) -> Option<bool> {
+        if !route.writes.is_empty() {
+            return Some(false);
+        }
+        let own = || self.order.slots.iter().filter(|slot| slot.pending.session == id);
+        if own()
+            .all(|slot| slot.is_out_of_the_way() || slot.attempt.as_ref().is_some_and(Attempt::goes_ahead))
+        {
+            return Some(true);
+        }
+        // If readers followed readers, a session that always has one in flight would follow for ever after a single write.
+        let only_reads = |slot: &Slot| slot.attempt.as_ref().is_some_and(|it| it.route.writes.is_empty());
+        let must_wait =
+            step.has_given_way || own().all(only_reads) && self.order.is_writing_any(&route.variables);
+        (!must_wait).then_some(false)
     }
 
-    /// The readers that go ahead and have no numbers yet, if this slot is about to commit a write.
+    /// The readers that go ahead and must be given numbers now, if this slot is about to commit a write.
     ///
     /// Rule: a number is reserved only just before a commit, so the head, which checkpoints and losses name, is always a step.
     pub(super) fn readers_ahead_of(&self, at: usize) -> Vec<usize> {
-        let writes = |it: &Attempt| matches!(it.outcome, Some(Ok(_))) && !it.route.writes.is_empty();
-        if !self.order.slots[at].attempt.as_ref().is_some_and(writes) {
-            return Vec::new();
-        }
         let is_due =
             |slot: &Slot| slot.attempt.as_ref().is_some_and(Attempt::goes_ahead) && !slot.is_out_of_the_way();
-        self.order.slots.iter().enumerate().filter(|(_, slot)| is_due(slot)).map(|(at, _)| at).collect()
+        let due = self.order.slots.iter().enumerate().filter(|(_, slot)| is_due(slot));
+        self.order.readers_before(&self.order.slots[at], due.map(|(at, _)| at).collect())
     }
 }

@@ -204,10 +204,7 @@ impl Steps {
         if !self.has_memory(cx, id, route, plans) || self.may_be_ruled_out(self.front_step(id)) {
             return Err(Turn::Passed);
         }
-        let has_given_way = self.front_step(id).has_given_way && route.writes.is_empty();
-        if has_given_way && !self.is_out_of_the_way(id) {
-            return Err(Turn::Passed);
-        }
+        let goes_ahead = self.may_go_ahead(id, self.front_step(id), route).ok_or(Turn::Passed)?;
         let outranked = cx.precedence.outranked(cx.priority(self.id), route.footprint());
         if outranked.is_some()
             && (self.order.running_of(id) > 0
@@ -222,7 +219,6 @@ impl Steps {
             cx.isolated.insert(self.id, route.tasks().collect());
         }
         let pending = self.next_of(id);
-        let goes_ahead = has_given_way && self.order.is_writing_any(&route.variables);
         let step = pending.step().expect("it was a step");
         let (attempt, has_predecessor) =
             self.launch(cx, (id, step), route.clone(), goes_ahead, (plans, snapshots), trace);

@@ -34,6 +34,7 @@ mod order;
 mod parameter_tasks;
 mod parcels;
 mod passing_conditions;
+mod reads;
 mod reconciling;
 mod refused_steps;
 mod regressions;

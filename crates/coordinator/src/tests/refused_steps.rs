@@ -85,11 +85,11 @@ fn nor_does_one_that_is_unavailable_or_is_cancelled_while_it_runs_or_is_planned(
 fn the_variable_stays_for_as_long_as_another_step_waits_for_it() {
     for commits in [false, true] {
         let mut world = World::new();
-        let (mut client, mut reader) = (world.client("run"), client_of(&mut world, "w", None, reading_v()));
+        let (mut client, mut other) = (world.client("run"), client_of(&mut world, "w", None, adding_to("v")));
         world.call(&mut client, Request::DropVariable("v".into())).unwrap();
         world.take_launches();
         let bad = launch(&mut world, &mut client, "bad");
-        let (call, _) = launch(&mut world, &mut reader, "read");
+        let (call, _) = launch(&mut world, &mut other, "behind");
         let made = world.ledger.workspaces.values().next().unwrap().metadata.next_variable;
         fail(&mut world, &client, bad);
         world.pass(seconds(1));
@@ -97,9 +97,9 @@ fn the_variable_stays_for_as_long_as_another_step_waits_for_it() {
         assert_eq!(world.ledger.workspaces.values().next().unwrap().metadata.next_variable, made);
         if commits {
             world.stage(&again);
-            assert_eq!(number(world.wait(&reader, call)), Ok(1));
+            assert_eq!(number(world.wait(&other, call)), Ok(1));
         } else {
-            fail(&mut world, &reader, (call, again));
+            fail(&mut world, &other, (call, again));
         }
         assert_eq!(has_v(&world), commits);
     }

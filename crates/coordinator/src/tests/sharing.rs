@@ -93,7 +93,7 @@ fn a_reader_that_is_overtaken_keeps_its_place_and_its_versions() {
     for step in 2..40 {
         let call = world.submit(&mut trainer, &step.to_string());
         let launch = launch_of(&mut world);
-        assert!(step == 2 || launch.watermark.pins == [held.key.ticket]);
+        assert!(step == 2 || launch.watermark.pins == [held.versions[0].ticket]);
         world.stage(&launch);
         assert_eq!(world.reply(&trainer, call).map(number), Some(Ok(step)));
     }

@@ -321,11 +321,11 @@ fn a_protected_step_need_not_be_ahead_of_a_cancelled_one_that_it_shares_nothing_
     for (variable, is_kept) in [("other", true), ("v", false)] {
         let mut world = World::new();
         let mut pest = client_of(&mut world, "w", None, adding_to(variable));
-        let mut evaluator = client_of(&mut world, "w", None, reading_v());
+        let mut long = client_of(&mut world, "w", None, adding_to("v"));
         let mut bystander = client_of(&mut world, "w", None, adding_to("u"));
         world.take_launches();
         let ahead = world.submit(&mut pest, "ahead");
-        world.submit(&mut evaluator, "evaluation");
+        world.submit(&mut long, "long");
         for key in ["a", "b"] {
             world.pass(seconds(5));
             let call = world.submit(&mut bystander, key);
@@ -343,7 +343,7 @@ fn a_protected_step_need_not_be_ahead_of_a_cancelled_one_that_it_shares_nothing_
 fn only_the_steps_that_use_an_aborted_write_start_again_and_their_sessions_keep_their_order() {
     let mut it = Neighbours::running(adding_to("u"), adding_to("v"));
     let (world, writer) = (&mut it.world, &mut it.reader);
-    let mut follower = client_of(world, "w", None, reading_v());
+    let mut follower = client_of(world, "w", None, adding_to("v"));
     let calls = ["kept", "spoilt", "after"].map(|key| world.submit(writer, key));
     let (read, pin) = (world.submit(&mut follower, "read"), world.send(&mut follower, Request::Pin));
     let first = world.take_launches();

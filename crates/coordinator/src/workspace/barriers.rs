@@ -16,7 +16,7 @@ use crate::outbox::Caller;
 use crate::plans::beginning_of;
 use crate::sharing::budget::{USER_NAME_BYTES, record_bytes_of_users};
 use crate::snapshots::places::{self, Placing};
-use crate::snapshots::{Purpose, SaveRequest, describe_variables, keeps};
+use crate::snapshots::{MOST_LISTED_VARIABLES, Purpose, SaveRequest, describe_variables, keeps};
 use crate::steps::Barrier;
 
 /// The most users that a workspace may be shared with.
@@ -36,7 +36,9 @@ impl Workspace {
     /// waits for a step or a rescue, and ordinary saves pass one that waits for a full save.
     pub(super) fn can_perform(&self, cx: &Context, request: &Request) -> bool {
         match request {
-            _ if !cx.may_work(self.id) => false,
+            // Its work follows its own size, and the master has paced it by that.
+            Request::Peek(..) => true,
+            _ if !cx.may_work(self.id) || only_looks(request) && !cx.may_look(self.id) => false,
             _ if self.gives_way_to_step(cx, request) => false,
             _ if self.awaits_rescue(request) => false,
             Request::DropVariable(_) | Request::Replace(..) => {
@@ -116,9 +118,7 @@ impl Workspace {
     }
 
     pub(super) fn perform(&mut self, cx: &mut Context, Barrier { session, caller, request }: Barrier) {
-        // Most barriers go through all of the workspace's shards.
-        let shards: usize = cx.metadata(self.id).catalog.values().map(|entry| entry.homes.len()).sum();
-        cx.charge_work(self.id, 1 + shards);
+        cx.charge_work(self.id, work_of(cx.metadata(self.id), &request));
         if may_see_variables(&request) {
             self.plans.provisional_mut().keep_all(cx, self.id);
         }
@@ -506,6 +506,23 @@ fn replacements(
         Ok(([old_id, new_id], declaration, new.clone()))
     };
     pairs.iter().map(replacement).collect()
+}
+
+/// About how many shards a barrier goes through.
+fn work_of(metadata: &Metadata, request: &Request) -> usize {
+    let shards_of = |(name, _): &(String, _)| metadata.variable(name).map_or(1, |(_, it)| it.homes.len());
+    match request {
+        Request::Peek(..) => 0,
+        Request::PinRows(wanted) if wanted.len() <= MOST_LISTED_VARIABLES => {
+            1 + wanted.iter().map(shards_of).sum::<usize>()
+        }
+        _ => 1 + metadata.catalog.values().map(|entry| entry.homes.len()).sum::<usize>(),
+    }
+}
+
+/// Whether it is of the kinds that monitors and servers make all the time.
+fn only_looks(request: &Request) -> bool {
+    request.is_pin() || matches!(request, Request::Variables | Request::History(_) | Request::Checkpoints)
 }
 
 fn may_see_variables(request: &Request) -> bool {

@@ -30,8 +30,17 @@ impl Context {
     ///
     /// The master paces requests as they arrive. But barriers can wait, and then all fall due at once.
     pub fn may_work(&self, id: WorkspaceId) -> bool {
+        self.unpaid_work(id) < WORK_IN_A_BURST
+    }
+
+    /// The same, for barriers that only look. They leave half of a burst, so that no save waits behind a crowd of them.
+    pub fn may_look(&self, id: WorkspaceId) -> bool {
+        self.unpaid_work(id) < WORK_IN_A_BURST / 2
+    }
+
+    fn unpaid_work(&self, id: WorkspaceId) -> u64 {
         let unpaid = &self.tenants.unpaid_work;
-        unpaid.is_empty() || unpaid.get(&self.tenant_id(id)).is_none_or(|&work| work < WORK_IN_A_BURST)
+        if unpaid.is_empty() { 0 } else { unpaid.get(&self.tenant_id(id)).copied().unwrap_or(0) }
     }
 
     /// Notes work that was done for a workspace.

@@ -1,12 +1,23 @@
 //! A call that waits behind others ends in time if they get nowhere, or if its own shards are gone.
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Error, Request, Submit};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Request, Submit};
 use stepwise_tensor::Tensor;
 
 use super::apart;
+use crate::tests::reads::second_step;
 use crate::tests::sharing::{adding_to, client_of, reading};
-use crate::tests::world::{number, seconds};
+use crate::tests::world::{Client, World, number, seconds};
+
+/// Launches a reader on the newest versions, by putting it behind a write of its own session's, which then commits.
+fn follow(world: &mut World, reader: &mut Client) -> CallId {
+    world.call(reader, Request::Compile(CompiledId(1), Box::new(adding_to("own")), Placer::Cost)).unwrap();
+    let calls = [world.send(reader, second_step("own")), world.submit(reader, "reader")];
+    let [own, _] = world.take_launches().try_into().unwrap();
+    world.stage(&own);
+    world.wait(reader, calls[0]).unwrap();
+    calls[1]
+}
 
 #[test]
 fn a_step_or_a_save_whose_shard_is_gone_fails_in_time_however_far_back_it_is() {
@@ -42,7 +53,7 @@ fn a_step_is_not_held_up_by_a_reader_that_waits_for_a_stalled_step() {
     let mut reader = client_of(&mut world, "w", None, reading(&["v", "far"]));
     world.submit(&mut far, "stalled");
     world.take_launches();
-    world.submit(&mut reader, "reader");
+    follow(&mut world, &mut reader);
     world.pass(seconds(1));
     let call = world.submit(&mut near, "behind");
     let launches = world.take_launches();
@@ -60,9 +71,8 @@ fn a_reader_that_goes_ahead_takes_no_number_until_a_write_commits() {
     let mut reader = client_of(&mut world, "w", None, reading(&["v", "far"]));
     let long = world.submit(&mut far, "long");
     let launched = world.take_launches();
-    let read = world.submit(&mut reader, "reader");
+    let read = follow(&mut world, &mut reader);
     world.pass(seconds(1));
-    world.take_launches();
     let call = world.submit(&mut near, "behind");
     world.take_launches().iter().for_each(|launch| world.stage(launch));
     let behind = number(world.wait(&near, call)).unwrap();
