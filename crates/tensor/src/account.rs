@@ -21,6 +21,10 @@ const LEAST_COUNTED_SCRATCH_BYTES: usize = 256 << 10;
 pub trait Account: Send + Sync {
     /// Says whether a tensor of this size may be made.
     fn admit(&self, bytes: usize) -> Result<()>;
+    /// Whether so many bytes are free, for something that can be done without. A no counts as no refusal.
+    fn has_room_for(&self, bytes: usize) -> bool {
+        self.admit(bytes).is_ok()
+    }
     /// Says whether a tensor of this size, which it has admitted, may also go on a disk that has this much space.
     fn admit_to_disk(&self, _bytes: usize, _space: DiskSpace) -> Result<()> {
         Ok(())

@@ -412,6 +412,10 @@ impl Account for Holder {
         }
     }
 
+    fn has_room_for(&self, bytes: usize) -> bool {
+        self.budget.has_room_for(bytes)
+    }
+
     fn charge(&self, bytes: usize) {
         self.steps.fetch_add(bytes, Relaxed);
         self.budget.used.fetch_add(bytes, Relaxed);
