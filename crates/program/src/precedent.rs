@@ -28,6 +28,18 @@ pub struct Choices {
     /// Whether there are relays wherever there can be, and not only where they are needed.
     #[serde(default)]
     pub prefers_relays: bool,
+    /// Whether only dense variables have owners, though the form would give them to tables' rows too.
+    #[serde(default)]
+    pub leaves_rows: bool,
+    /// How many times the usual number of owners is divided by the square root of two. It is negative for more than are usual.
+    #[serde(default)]
+    pub thinning: i8,
+}
+
+impl From<ExchangeForm> for Choices {
+    fn from(form: ExchangeForm) -> Self {
+        Self { form, prefers_relays: false, leaves_rows: false, thinning: 0 }
+    }
 }
 
 impl Precedent {

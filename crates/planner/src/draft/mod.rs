@@ -2,6 +2,7 @@
 
 mod search;
 
+use rustc_hash::FxHashSet;
 use stepwise_graph::GraphError;
 use stepwise_program::{Choices, Homes, Standbys};
 
@@ -44,6 +45,14 @@ struct Draft {
 }
 
 impl Draft {
+    /// How many an average machine sends, without the transfers that ride with others.
+    fn frames_a_machine(&self) -> f64 {
+        let frames =
+            self.messages.iter().filter(|it| it.from.machine() != it.to.machine() && it.least_lead.is_none());
+        let senders = Vec::from_iter(frames.map(|frame| frame.from));
+        senders.len() as f64 / FxHashSet::from_iter(&senders).len().max(1) as f64
+    }
+
     fn model(&self) -> Model {
         Model::new(&self.net, &self.messages, &self.order, self.fit.most_in_flight, self.fit.step.clone())
     }
@@ -94,7 +103,7 @@ impl<'a> Drafter<'a> {
             standbys,
             operations,
             description: report.describe_plan(placer, operations, model.places())
-                + &ownable.describe(flow, choices.form),
+                + &ownable.describe(flow, *choices),
             precedent: placement.precedent(*choices, forecast.seconds).into(),
             forecast,
             model: model.into(),

@@ -1,4 +1,4 @@
-//! Chooses the form of a step's exchange, and how many machines its replicas use, by the forecasts of drafts.
+//! Chooses the settings of a step's exchange, and how many machines its replicas use, by the forecasts of drafts.
 
 use stepwise_graph::GraphError;
 use stepwise_program::{Choices, ExchangeForm, Placer};
@@ -6,6 +6,7 @@ use stepwise_program::{Choices, ExchangeForm, Placer};
 use super::{Draft, Drafter, Placed};
 use crate::lower::{Breadth, Ownable};
 use crate::place::Placement;
+use crate::rng::Rng;
 use crate::{Forecast, Model, Precedent};
 
 /// A striped exchange is chosen if a step should take no more than this share of a direct one's time.
@@ -17,6 +18,13 @@ const WORTH_OWNERS: f64 = 0.95;
 const WORTH_NESTING: f64 = 0.65;
 /// Replicas go on more machines only if that should cut a step to this share.
 const WORTH_MORE_MACHINES: f64 = 0.95;
+/// Tables' rows have owners at first only if they are this share of all that owners could take. Those need later steps' ids, and so
+/// keep several of the steps in flight from running.
+const LEAST_SHARE_OF_ROWS: f64 = 0.125;
+/// The number of owners is searched for only if an average machine's frames take this share of a step.
+const LEAST_SHARE_OF_FRAMES: f64 = 0.1;
+/// The search goes at most this far from the usual number of owners, since each step takes as long as a draft.
+const MOST_THINNING: i8 = 2;
 
 /// What a draft should cost.
 type Judgement = (Model, Forecast);
@@ -28,7 +36,9 @@ impl Drafter<'_> {
         placed: Placed,
         precedent: Option<&Precedent>,
     ) -> Result<(Placed, Draft, Option<Judgement>), GraphError> {
-        let widths = match self.given(&placed, precedent) {
+        let given = self.given(&placed, precedent);
+        let is_searched = given.is_none();
+        let widths = match given {
             Some(choices) => vec![(choices, placed)],
             None => self.candidates(placed),
         };
@@ -46,7 +56,37 @@ impl Drafter<'_> {
             }
             best = Some(wider.map(|(draft, judgement)| (placed, draft, Some(judgement))));
         }
-        best.expect("there is a placement")
+        match best.expect("there is a placement")? {
+            (placed, draft, Some(judgement)) if is_searched && !self.request.costs.is_hasty => {
+                let (draft, judgement) = self.refine(&placed, (draft, judgement));
+                Ok((placed, draft, Some(judgement)))
+            }
+            best => Ok(best),
+        }
+    }
+
+    /// Tries fewer owners and more, for as long as that gains. Relays for their rows are not tried, though they save frames: forecasts
+    /// are too kind to a further hop.
+    fn refine(&self, placed: &Placed, mut best: (Draft, Judgement)) -> (Draft, Judgement) {
+        // Any frame may be late, which a forecast leaves out. So frames count twice.
+        let framing = |draft: &Draft| draft.frames_a_machine() * self.request.costs.link_frame_seconds;
+        let score = |(draft, (_, forecast)): &(Draft, Judgement)| forecast.seconds + framing(draft);
+        let has_a_choice = matches!(best.0.choices.form, ExchangeForm::Flat | ExchangeForm::Nested)
+            && framing(&best.0) > LEAST_SHARE_OF_FRAMES * best.1.1.seconds;
+        let mut untried = if has_a_choice { vec![1, -1] } else { Vec::new() };
+        while !untried.is_empty() {
+            let usual = best.0.choices;
+            let others =
+                self.threads.map(&untried, &|&thinning| self.judge(placed, Choices { thinning, ..usual }));
+            let all = [best].into_iter().chain(others.into_iter().flatten());
+            best = all.min_by(|a, b| score(a).total_cmp(&score(b))).expect("there is one");
+            let thinning = best.0.choices.thinning;
+            untried = Vec::from_iter(
+                (thinning != usual.thinning && thinning.abs() < MOST_THINNING)
+                    .then(|| thinning + thinning.signum()),
+            );
+        }
+        best
     }
 
     /// What is left to choose among, if the precedent or the placer has settled the form.
@@ -59,7 +99,16 @@ impl Drafter<'_> {
             (None, Placer::CostWith(ExchangeForm::Flat | ExchangeForm::Nested)) => {
                 possible[possible.len() - 1]
             }
-            (None, Placer::Random(seed)) => possible[seed as usize % possible.len()],
+            (None, Placer::Random(seed)) => {
+                let (form, mut rng) = (possible[seed as usize % possible.len()], Rng(seed));
+                let (prefers_relays, leaves_rows) = (rng.below(2) == 0, rng.below(4) == 0);
+                return Some(vec![Choices {
+                    form,
+                    prefers_relays,
+                    leaves_rows,
+                    thinning: rng.below(4) as i8 - 1,
+                }]);
+            }
             _ => ExchangeForm::Direct,
         };
         Some(self.with_relays_or_not(placed, [form]))
@@ -79,10 +128,13 @@ impl Drafter<'_> {
         let with_choices = |placed: Placed| {
             let forms =
                 placed.ownable.forms().into_iter().filter(|&form| self.is_offered(&placed, form, is_vast));
-            match is_vast {
-                true => (forms.map(|form| Choices { form, prefers_relays: true }).collect(), placed),
-                false => (self.with_relays_or_not(&placed, forms), placed),
-            }
+            let mut choices = match is_vast {
+                true => forms.map(|form| Choices { prefers_relays: true, ..form.into() }).collect(),
+                false => self.with_relays_or_not(&placed, forms),
+            };
+            let leaves_rows = placed.ownable.share_of_rows(self.flow) < LEAST_SHARE_OF_ROWS;
+            choices.iter_mut().for_each(|choices| choices.leaves_rows = leaves_rows);
+            (choices, placed)
         };
         Vec::from_iter(packed).into_iter().rev().chain([placed]).map(with_choices).collect()
     }
@@ -96,7 +148,10 @@ impl Drafter<'_> {
             ExchangeForm::Striped if is_vast => true,
             // Owners of rows may do better there, but take several times the frames. So they are tried once there is a pace to beat.
             _ if is_vast => {
-                form == ExchangeForm::Nested && has_links && ownable.has_tables() && !costs.timings.is_empty()
+                form == ExchangeForm::Nested
+                    && has_links
+                    && ownable.share_of_rows(self.flow) >= LEAST_SHARE_OF_ROWS
+                    && !costs.timings.is_empty()
             }
             ExchangeForm::Direct => true,
             // Stripes put more bytes on the links that are the busiest already, unless relays have summed them first. Those are worth
@@ -119,32 +174,34 @@ impl Drafter<'_> {
             && placed.ownable.breadths().any(|it| it.has_relays(true) && !it.needs_relays());
         let both = forms
             .into_iter()
-            .flat_map(|form| [false, true].map(|prefers_relays| Choices { form, prefers_relays }));
+            .flat_map(|form| [false, true].map(|prefers_relays| Choices { prefers_relays, ..form.into() }));
         both.filter(|it| !it.prefers_relays || is_open && it.form == ExchangeForm::Striped).collect()
+    }
+
+    fn judge(&self, placed: &Placed, choices: Choices) -> Result<(Draft, Judgement), GraphError> {
+        let draft = self.draft(placed, choices)?;
+        let model = draft.model();
+        let forecast = model.forecast(self.cluster, self.request.costs);
+        Ok((draft, (model, forecast)))
     }
 
     /// The first of the choices is the simplest, and any other that does not fit is passed over.
     fn best(&self, placed: &Placed, choices: &[Choices]) -> Result<(Draft, Judgement), GraphError> {
-        let judge = |&choices: &Choices| {
-            let draft = self.draft(placed, choices)?;
-            let model = draft.model();
-            let forecast = model.forecast(self.cluster, self.request.costs);
-            Ok((draft, model, forecast))
-        };
-        let mut drafts = self.threads.map(choices, &judge).into_iter();
-        let (mut draft, mut model, mut forecast) = drafts.next().expect("some exchange is always offered")?;
+        let mut drafts = self.threads.map(choices, &|&choices| self.judge(placed, choices)).into_iter();
+        let mut best = drafts.next().expect("some exchange is always offered")?;
+        // All forms wait for the same machines.
+        let seconds = |(_, (_, forecast)): &(Draft, Judgement)| forecast.seconds - forecast.lateness;
         for other in drafts.flatten() {
-            let worth = match (draft.choices.form, other.0.choices.form) {
+            let worth = match (best.0.choices.form, other.0.choices.form) {
                 (_, ExchangeForm::Striped) => WORTH_STRIPES,
                 (ExchangeForm::Flat, _) => WORTH_NESTING,
                 _ => WORTH_OWNERS,
             };
-            // All forms wait for the same machines.
-            if other.2.seconds - other.2.lateness < worth * (forecast.seconds - forecast.lateness) {
-                (draft, model, forecast) = other;
+            if seconds(&other) < worth * seconds(&best) {
+                best = other;
             }
         }
-        Ok((draft, (model, forecast)))
+        Ok(best)
     }
 }
 

@@ -310,6 +310,47 @@ fn fifty_machines_get_a_flat_exchange_and_a_hundred_a_nested_one() {
     }
 }
 
+/// The machines that keep something for the next step and have replicas, and the transfers between machines that ride with no other.
+fn owners_and_frames(plan: &Plan) -> (usize, usize) {
+    let keeps =
+        |(place, it): &(Place, &Instruction)| matches!(it.action, Action::Keep(_)) && place.machine().0 >= 10;
+    let frames = instructions(plan).filter(|&(from, it)| match (from, &it.action) {
+        (Place::Agent(from), &Action::Send { to: to @ Place::Agent(_), edge }) => {
+            !plan.machines[&from].riders.iter().any(|it| (it.0, it.1) == (to, edge))
+        }
+        _ => false,
+    });
+    (BTreeSet::from_iter(instructions(plan).filter(keeps).map(|it| it.0)).len(), frames.count())
+}
+
+#[test]
+fn the_search_takes_fewer_owners_for_fewer_frames_and_a_repair_keeps_their_number() {
+    let (step, cluster, costs) = (&Ranker::FULL.step(), &cluster(80, 400, 8), &between_hosts());
+    let (usual, _) = plan_with(step, cluster, Placer::CostWith(ExchangeForm::Flat), costs).unwrap();
+    let (plan, homes) = plan_with(step, cluster, Placer::Wide, costs).unwrap();
+    let (owners, frames) = owners_and_frames(&plan);
+    assert!(owners < owners_and_frames(&usual).0 && frames <= 3000, "{owners} owners and {frames} frames");
+    let homes = &Vec::from_iter(homes.into_iter().map(Some));
+    let request = Request {
+        step,
+        cluster,
+        homes,
+        standbys: &[],
+        placer: Placer::Wide,
+        costs,
+        memory_limit: &Default::default(),
+    };
+    assert!(stepwise_planner::repair(&request, &plan.precedent).unwrap().0.machines == plan.machines);
+}
+
+#[test]
+fn where_weights_are_nearly_all_that_travels_only_they_have_owners() {
+    let model = Ranker { towers: 80, shards: 16, rows: 100_000, hidden: 1024, ..Ranker::FULL };
+    let owners =
+        owners_of(model, &cluster(16, 80, 8), &Costs { steps_in_flight: 4, ..between_hosts() }).unwrap();
+    assert!(owners.contains("'w0'") && !owners.contains("'table'"), "{owners}");
+}
+
 #[test]
 fn in_a_nested_exchange_only_rows_and_gradients_need_frames() {
     let placer = Placer::CostWith(ExchangeForm::Nested);

@@ -33,7 +33,7 @@ pub(super) use self::hosts::Subtree;
 pub(super) use self::routes::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Junction, Lane, count, sizes};
 pub(super) use self::rows::Exchanges;
 pub(crate) use self::shape::Breadth;
-pub(super) use self::shape::{MOST_PEERS, OWNERS_OF_MANY_MACHINES};
+pub(super) use self::shape::MOST_PEERS;
 pub(super) use self::sums::summed_bytes;
 pub(super) use self::tree::{Part, Shape, Tree};
 use super::Lowering;

@@ -1,6 +1,7 @@
 //! The levels and the ends that suit each exchange between machines.
 
 use std::collections::BTreeSet;
+use std::f64::consts::SQRT_2;
 
 use stepwise_program::Place;
 
@@ -14,7 +15,7 @@ pub(in crate::lower) const MOST_PEERS: usize = 128;
 /// The planner compares plans with and without relays if replicas are on at least this many machines.
 const FEWEST_RELAYED: usize = 20;
 /// Every owner talks to every machine that holds shards, so a large cluster has no more owners than this.
-pub(in crate::lower) const OWNERS_OF_MANY_MACHINES: usize = 48;
+const OWNERS_OF_MANY_MACHINES: usize = 48;
 /// With no more machines than this, fewer owners would save too few frames to matter.
 const FEWEST_OWNERS: usize = 8;
 /// With more owners of stripes than this, a dense variable's shard hears from them through a few.
@@ -91,12 +92,14 @@ impl Shape {
     }
 
     /// Toward owners on the leaves' own machines. A hash divides ids among them, so all of a level's sets are alike.
-    pub fn to_owners(machines: usize, is_nested: bool, bytes: u64, costs: &Costs) -> Self {
-        let wanted = match is_nested {
+    pub fn to_owners(machines: usize, (is_nested, thinning): (bool, i8), bytes: u64, costs: &Costs) -> Self {
+        let usual = match is_nested {
             false => count_flat_owners(machines, bytes, costs),
             true if machines <= MOST_PEERS => machines,
             true => OWNERS_OF_MANY_MACHINES,
         };
+        let wanted = ((usual as f64 / SQRT_2.powi(thinning.into())).round() as usize)
+            .clamp(2, machines.min(MOST_PEERS));
         // The same machines are at both ends, so they have the fewest frames when each level divides the owners alike.
         let (breadth, even) =
             (Breadth { leaves: machines, ends: wanted }, wanted.next_power_of_two().ilog2().div_ceil(2));
@@ -161,7 +164,7 @@ mod tests {
         for (machines, tasks) in [(50, 8), (50, 5), (125, 32), (7, 1)] {
             let leaves = Subtree::on_machines((0..machines * tasks).map(|task| MachineId(task / tasks)));
             for is_nested in [false, true] {
-                let shape = Shape::to_owners(machines as usize, is_nested, 200_000, &Costs::default());
+                let shape = Shape::to_owners(machines as usize, (is_nested, 0), 200_000, &Costs::default());
                 let tree = Tree::new(&leaves, &shape, &Costs::default());
                 let hosts = BTreeSet::from_iter(tree.ends());
                 assert!(hosts.len() == tree.stripes() || tasks == 5 && is_nested, "{machines} of {tasks}");

@@ -7,9 +7,11 @@ use stepwise_graph::{NodeId, Op, Pure, TensorType, UpdateKind, Value, VariableRe
 use stepwise_program::{ExchangeForm, TaskId};
 
 use crate::flow::{Flow, Layout};
-use crate::lower::exchange::{MOST_PEERS, OWNERS_OF_MANY_MACHINES, pooling_saves_bytes};
+use crate::lower::exchange::{DISTINCT_SHARE, MOST_PEERS, pooling_saves_bytes};
 use crate::place::Placement;
 
+/// The guess for the share of a machine's distinct rows that go through owners.
+pub(super) const NEAR_SHARE: f64 = 0.5;
 /// Beyond this many machines there is no flat exchange, since each owner would wait for too many frames.
 const MOST_MACHINES_FOR_ONE_LEVEL: usize = 64;
 
@@ -27,9 +29,28 @@ pub(super) struct Family {
 }
 
 impl Family {
+    pub fn is_table(&self) -> bool {
+        matches!(self.rows, Rows::Listed(_))
+    }
+
     /// How many machines its replicas are on.
     pub fn machines(&self) -> usize {
         count_machines(&self.spread)
+    }
+
+    /// The bytes of its gradients that one machine is expected to send to the owners in a step.
+    pub fn bytes(&self, flow: &Flow) -> u64 {
+        match self.rows {
+            Rows::Listed(key) => {
+                let replicas =
+                    self.spread.iter().filter(|task| task.machine == self.spread[0].machine).count();
+                let rows = flow.bytes(flow.node(key).inputs[1]) as f64 * replicas as f64;
+                let of_bags =
+                    flow.crossing(key, 0, replicas).map(|both_ways| both_ways.distinct as f64 / 2.0);
+                (of_bags.unwrap_or(rows * DISTINCT_SHARE) * NEAR_SHARE) as u64
+            }
+            Rows::All(_) | Rows::Scalar => flow.bytes(self.served[0].into()),
+        }
     }
 
     pub fn can_have(&self, form: ExchangeForm) -> bool {
@@ -153,9 +174,8 @@ impl<'a> Finder<'a> {
             |&id: &NodeId| matches!(flow.node(id).op, Op::Update(..)) || flow.node(id).after.is_empty();
         let is_sound = variables.keys().copied().all(is_keyed) && nodes.iter().all(is_repeatable);
         let family = Family { spread, rows: Rows::Listed(key), variables, nodes, served };
-        // Each owner has four frames a step with every holder.
-        let most_holders = if family.machines() <= MOST_PEERS { MOST_PEERS } else { OWNERS_OF_MANY_MACHINES };
-        (is_sound && !family.served.is_empty() && holders.len() <= most_holders).then_some(family)
+        // Each owner has frames for every holder.
+        (is_sound && !family.served.is_empty() && holders.len() <= MOST_PEERS).then_some(family)
     }
 
     /// The family of the variable that `read` reads, if it is a dense one that replicas use.

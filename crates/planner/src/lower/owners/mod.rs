@@ -21,9 +21,9 @@ use stepwise_tensor::Tensor;
 use self::families::{Family, Rows, has_rows_of};
 pub(crate) use self::ownable::Ownable;
 use self::stripes::Stripes;
-use self::tables::{NEAR_SHARE, Table};
+use self::tables::Table;
 use super::Lowering;
-use super::exchange::{Breadth, DISTINCT_SHARE, Shape, Subtree, Tree};
+use super::exchange::{Breadth, Shape, Subtree, Tree};
 use crate::net::{Size, WireId, Wires, Work};
 
 /// The owners of the plan that is being lowered.
@@ -97,7 +97,7 @@ impl Lowering<'_> {
     pub(super) fn appoint_owners(&mut self, ownable: &Ownable) {
         self.gate.clear();
         let mut next_stripe = 0;
-        for family in ownable.families_in(self.choices.form) {
+        for family in ownable.families_in(self.choices) {
             let network = self.network(ownable, family);
             let team = match family.rows {
                 Rows::Listed(key) => self.appoint_table_owners(family, key, &network.tree),
@@ -120,8 +120,8 @@ impl Lowering<'_> {
         }
         let (form, leaves) =
             (self.choices.form, Subtree::on_machines(family.spread.iter().map(|task| task.machine)));
-        let sharing = ownable.families_in(form).filter(|other| other.spread == family.spread);
-        let bytes = sharing.map(|family| self.bytes_for_owners(family)).fold(0, u64::saturating_add);
+        let sharing = ownable.families_in(self.choices).filter(|other| other.spread == family.spread);
+        let bytes = sharing.map(|family| family.bytes(self.flow)).fold(0, u64::saturating_add);
         let shape = if form == ExchangeForm::Striped {
             let holders = Vec::from_iter(ownable.holders_beside(family).iter().copied().map(Place::Agent));
             let breadth = Breadth::of(&leaves, holders.len());
@@ -130,23 +130,11 @@ impl Lowering<'_> {
             // Where the form is not possible, it takes the other.
             let is_nested = family.can_have(ExchangeForm::Nested)
                 && (form == ExchangeForm::Nested || !family.can_have(form));
-            Shape::to_owners(family.machines(), is_nested, bytes, self.flow.costs)
+            Shape::to_owners(family.machines(), (is_nested, self.choices.thinning), bytes, self.flow.costs)
         };
         let network = Network { tree: self.tree(&leaves, shape.clone()), shape, bytes };
         self.owners.networks.insert(family.spread.clone(), network.clone());
         network
-    }
-
-    /// The bytes of a family's gradients that one machine is expected to send to the owners in a step.
-    fn bytes_for_owners(&self, family: &Family) -> u64 {
-        match family.rows {
-            Rows::Listed(key) => {
-                let replicas = family.spread.iter().filter(|task| task.machine == family.spread[0].machine);
-                let bytes = self.flow.bytes(self.flow.node(key).inputs[1]) as f64 * replicas.count() as f64;
-                (bytes * DISTINCT_SHARE * NEAR_SHARE) as u64
-            }
-            Rows::All(_) | Rows::Scalar => self.flow.bytes(family.served[0].into()),
-        }
     }
 
     /// The team that has a part in the current node, and how it divides its rows.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stepwise_graph::{NodeId, Op, VariableRef};
-use stepwise_program::{ExchangeForm, MachineId, TaskId};
+use stepwise_program::{Choices, ExchangeForm, MachineId, TaskId};
 
 use super::families::{Family, Finder, Rows, count_machines, sources};
 use crate::flow::Flow;
@@ -56,19 +56,18 @@ impl Ownable {
 
     /// The forms of exchange that are possible, from the direct one to the least direct.
     pub fn forms(&self) -> Vec<ExchangeForm> {
-        let suits = |&form: &ExchangeForm| self.families_in(form).any(|it| it.can_have(form));
+        let suits = |&form: &ExchangeForm| self.families_in(form.into()).any(|it| it.can_have(form));
         let with_owners = [ExchangeForm::Striped, ExchangeForm::Flat, ExchangeForm::Nested];
         [ExchangeForm::Direct].into_iter().chain(with_owners.into_iter().filter(suits)).collect()
     }
 
-    /// The families that have owners in an exchange of this form.
-    pub(super) fn families_in(&self, form: ExchangeForm) -> impl Iterator<Item = &Family> {
-        self.families.iter().filter(move |family| match form {
+    /// The families that have owners in such an exchange.
+    pub(super) fn families_in(&self, choices: Choices) -> impl Iterator<Item = &Family> {
+        self.families.iter().filter(move |family| match choices.form {
             ExchangeForm::Direct => false,
-            ExchangeForm::Flat | ExchangeForm::Nested => true,
+            ExchangeForm::Flat | ExchangeForm::Nested => !(family.is_table() && choices.leaves_rows),
             ExchangeForm::Striped => {
-                !matches!(family.rows, Rows::Listed(_))
-                    && self.holders.get(&family.spread).is_some_and(|it| it.len() > 1)
+                !family.is_table() && self.holders.get(&family.spread).is_some_and(|it| it.len() > 1)
             }
         })
     }
@@ -79,9 +78,16 @@ impl Ownable {
         self.holders.iter().any(|(spread, holders)| count_machines(spread) > holders.len())
     }
 
-    /// Whether any table's rows can have owners.
-    pub fn has_tables(&self) -> bool {
-        self.families.iter().any(|family| matches!(family.rows, Rows::Listed(_)))
+    /// The share of tables' rows in all that a machine could have for owners.
+    pub fn share_of_rows(&self, flow: &Flow) -> f64 {
+        let bytes = |is_table| {
+            self.families
+                .iter()
+                .filter(|it| it.is_table() == is_table)
+                .map(|it| it.bytes(flow) as f64)
+                .sum::<f64>()
+        };
+        bytes(true) / (bytes(true) + bytes(false)).max(1.0)
     }
 
     /// For each set of replicas that trains tables, how many machines have those replicas and those tables.
@@ -95,15 +101,15 @@ impl Ownable {
     }
 
     /// A line for a plan's description, or nothing if the plan has no owners.
-    pub fn describe(&self, flow: &Flow, form: ExchangeForm) -> String {
-        let served = self.families_in(form).flat_map(|family| &family.served);
-        let (hosts, form) = match form {
-            ExchangeForm::Direct => return String::new(),
-            ExchangeForm::Striped => ("tables", "striped"),
+    pub fn describe(&self, flow: &Flow, choices: Choices) -> String {
+        let served = Vec::from_iter(self.families_in(choices).flat_map(|family| &family.served));
+        let (hosts, form) = match choices.form {
+            _ if served.is_empty() => return String::new(),
+            ExchangeForm::Direct | ExchangeForm::Striped => ("tables", "striped"),
             ExchangeForm::Flat => ("replicas", "flat"),
             ExchangeForm::Nested => ("replicas", "nested"),
         };
-        let variables: BTreeSet<_> = served.map(|&id| served_variable(flow, id)).collect();
+        let variables: BTreeSet<_> = served.into_iter().map(|&id| served_variable(flow, id)).collect();
         let named = variables
             .iter()
             .take(MOST_NAMED)

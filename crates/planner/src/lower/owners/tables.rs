@@ -13,14 +13,12 @@ use stepwise_graph::{NodeId, Value, VariableRef};
 use stepwise_program::{Action, OwnerRouting, Place, REACH, Register, ShardRef};
 use stepwise_tensor::{DType, Tensor};
 
-use super::families::Family;
+use super::families::{Family, NEAR_SHARE};
 use super::{Division, Member, Owned, Team};
 use crate::lower::Lowering;
 use crate::lower::exchange::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Lane, Part, Subtree, Tree, count};
 use crate::net::{Dispatch, Size, WireId, Wires};
 
-/// The guess for the share of a machine's distinct rows that go through owners.
-pub(super) const NEAR_SHARE: f64 = 0.5;
 /// The guess for the share of an owner's ids that are left once it has merged their duplicates. They are the hot ones.
 const DISTINCT_NEAR_SHARE: f64 = 0.35;
 /// The guess for the share of an owner's rows that it has to borrow.
