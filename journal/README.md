@@ -32,7 +32,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Steps that overtake each other](overtaking.md), and [priorities](priorities.md)
 - [A long step among failing ones](sheltering-long-steps.md)
 - [Aborting one attempt](aborting-one-attempt.md)
-- [A loop replays only its own batches](fit-owns-its-session.md)
+- [A loop replays only its own batches](fit-owns-its-session.md), and [what a rerun must not pass over](what-a-rerun-must-not-pass-over.md)
 - [The stated limits, judged again](limits-judged-again.md)
 - [The client's retries](client-retries.md), and [one account of stalls](one-account-of-stalls.md)
 

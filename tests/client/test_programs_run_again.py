@@ -120,7 +120,7 @@ def test_a_loop_blames_the_rollback_that_undid_the_steps_before_it(cluster, monk
         deep = session.save(keep="deep")
         step.run()
         shallow = session.save(keep="shallow")
-        history = session.history
+        history = session._outline
 
         def late_history():
             monkeypatch.undo()
@@ -131,7 +131,7 @@ def test_a_loop_blames_the_rollback_that_undid_the_steps_before_it(cluster, monk
             if index == 2 and not other.losses():
                 other.restore(deep if order == "deep first" else shallow)
                 if order == "between":
-                    monkeypatch.setattr(session, "history", late_history)
+                    monkeypatch.setattr(session, "_outline", late_history)
                 elif order == "shallow first":
                     other.restore(deep)
                 else:

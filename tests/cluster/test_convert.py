@@ -67,6 +67,9 @@ def test_a_file_as_it_is_really_saved_gives_the_same_rows(tmp_path, contents, op
         ("a\n1\n2\n3\nTotal\n", "'Total' is among numbers"),
         ("a,b\n1,x\na,b\n2,y\n", "line 3, column 'a': 'a' repeats the header"),
         ("a\n1234567890123456789\n1.2E+18\n", "cannot hold all its digits"),
+        ("a\n7.0\n1400000000000000001.0\n", "line 3, column 'a': '1400000000000000001.0' has more digits"),
+        ("a\n0.5\n-9.007199254740993E15\n", "has more digits than a float holds"),
+        ("a\n18446744073709551557.000000\n", "has more digits than a float holds"),
         ('a\tb\n"Best" film\t1\n', "--no-quotes"),
         ('a,b\n1,"open\n2,x\n', "a quote is out of place"),
         ("a\nZürich\n".encode("cp1252"), "--encoding"),
@@ -162,3 +165,13 @@ def test_a_bucket_is_refused_by_name(tmp_path, monkeypatch, capsys, paths):
         main(paths)
     assert "only local files" in capsys.readouterr().err
     assert [it.name for it in tmp_path.iterdir()] == ["day.csv"]
+
+
+def test_large_numbers_that_a_float_holds_are_floats_however_they_are_written(tmp_path):
+    numbers = [2.0**60, 1.4000000000000002e18, 1.2345678901234567e30, 9007199254740992.0]
+    lines = [spelling.format(it) for it in numbers for spelling in ("{!r}", "{:.1f}", "{:.18e}")]
+    assert convert(tmp_path, "\n".join(["a", *lines])) == {"a": [it for it in numbers for _ in range(3)]}
+    text = "a;b\n1400000000000000001,0;x\n"
+    (tmp_path / "out.parquet").unlink()
+    assert "has more digits" in convert(tmp_path, text, "--decimal", ",")
+    assert convert(tmp_path, text, "--decimal", ",", "--text", "a")["a"] == ["1400000000000000001,0"]

@@ -3,7 +3,6 @@
 import shutil
 import subprocess
 
-import pytest
 from known_issues import expect_fixed, known_issue
 from troubles import error_of
 from waiting import eventually
@@ -66,21 +65,3 @@ def test_a_backup_that_lacks_its_allowances_is_not_whole(tmp_path):
     shutil.rmtree(allowances)
     check = subprocess.run([executable(), "store", "check", tmp_path], capture_output=True)
     expect_fixed(check.returncode, check.stdout)
-
-
-@known_issue("finished_loop_saves_first_values_in_place_of_its_lost_final_save")
-@pytest.mark.filterwarnings("ignore:a later checkpoint stands in")
-def test_a_finished_loop_does_not_end_in_a_variable_that_was_made_afresh(tmp_path):
-    def night(session):
-        sw.fit(session.compile(updates=sw.Graph().variable("t", (256, 4)).add(1)), 3, name="night")
-
-    with sw.local(1, 1, store=tmp_path) as cluster:
-        with cluster.session("w", "run") as session:
-            night(session)
-            for part in folders.parts(tmp_path):
-                part.unlink()
-            session.write(sw.Graph().variable("rate", ()), 0.1)
-            session.drop("t")
-        with cluster.session("w", "run") as session:
-            error = error_of(night, session)
-            expect_fixed(error or session.read("t").max() == 3, "the loop ended with first values")

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, Sharding, Variable};
 use stepwise_program::{Homes, MachineId, Standbys, TaskId};
 use stepwise_protocol::control::{Recipe, Source};
-use stepwise_protocol::keeps::Provenance;
+use stepwise_protocol::keeps::{NamedSource, Provenance};
 use stepwise_protocol::{Part, StepNumber, VariableId, Version};
 
 use super::first_value::FirstValue;
@@ -43,12 +43,15 @@ pub struct Declaration {
     /// Where those came from.
     #[serde(default)]
     pub provenance: Provenance,
+    /// What its graph called that. Since version 13, unless it is a fork's.
+    #[serde(default)]
+    pub named_source: Option<NamedSource>,
 }
 
 impl Declaration {
     /// Of a variable that starts as its initializer says.
     pub fn new(variable: Variable) -> Self {
-        Self { variable, first_value: None, provenance: Provenance::Unknown }
+        Self { variable, first_value: None, provenance: Provenance::Unknown, named_source: None }
     }
 
     /// Whether it is known to have started from its graph, and not from a checkpoint or a file.

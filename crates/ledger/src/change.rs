@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{Cuts, GraphError};
 use stepwise_program::{Homes, MachineId, Precedent, TaskId};
-use stepwise_protocol::client::{Allowance, BegunLoop, CallId, LoopState, SessionId, Subject};
+use stepwise_protocol::client::{Allowance, BegunLoop, CallId, LoopState, SessionId, StepKind, Subject};
 use stepwise_protocol::keeps::Fork;
 use stepwise_protocol::upload::UploadId;
 use stepwise_protocol::{
@@ -325,6 +325,9 @@ pub struct Commit {
     /// Whether those are kept as its session's. Since version 12.
     #[serde(default)]
     pub owned: bool,
+    /// What its client declared it to be. Since version 13.
+    #[serde(default)]
+    pub kind: Option<StepKind>,
 }
 
 /// What a session's next connection must know, at whichever leader.

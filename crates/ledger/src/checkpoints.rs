@@ -59,9 +59,11 @@ impl SavedState {
     /// Whether the two have the same variables, declared alike but for their copies.
     pub fn declares_the_same(&self, other: &Self) -> bool {
         let is_alike =
-            |one: &Declaration, Declaration { variable, first_value, provenance }: &Declaration| {
+            |one: &Declaration,
+             Declaration { variable, first_value, provenance, named_source }: &Declaration| {
                 one.variable == Variable { copies: one.variable.copies, ..variable.clone() }
-                    && (&one.first_value, &one.provenance) == (first_value, provenance)
+                    && (&one.first_value, &one.provenance, &one.named_source)
+                        == (first_value, provenance, named_source)
             };
         let mut pairs = self.variables.values().zip(other.variables.values());
         self.variables.keys().eq(other.variables.keys())
@@ -170,14 +172,13 @@ impl Metadata {
     pub fn without_first_values(&self, written: &SavedState) -> SavedState {
         let mut state = written.clone();
         for (id, saved) in &mut state.variables {
-            let Declaration { variable, first_value, provenance } = &*saved.declaration;
+            let Declaration { first_value, .. } = &*saved.declaration;
             let is_known = |entry: &Entry| {
                 Arc::ptr_eq(&entry.declaration, &saved.declaration)
                     || entry.declaration.first_value == *first_value
             };
             if first_value.is_some() && self.catalog.get(id).is_some_and(is_known) {
-                let (variable, provenance) = (variable.clone(), provenance.clone());
-                saved.declaration = Arc::new(Declaration { variable, first_value: None, provenance });
+                Arc::make_mut(&mut saved.declaration).first_value = None;
             }
         }
         state

@@ -7,15 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use stepwise_protocol::client::StepKind;
 use stepwise_protocol::{ChangeCount, StepNumber, VariableId};
 
 use super::change::Commit;
 use super::metadata::Metadata;
-
-/// The key that the Python package makes up for an evaluation has this in it.
-const EVALUATION: &str = "-evaluation-";
-/// Those of a dataset's restarts and claims, which may be lost with it, have one of these.
-const PREPARATIONS: [&str; 2] = ["/restart-", "/claim-"];
+use super::undeclared;
 
 /// Of one workspace, since its last rollback.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -37,11 +34,11 @@ impl Evaluations {
 
     /// Follows a step that `metadata` already has.
     pub(super) fn note_commit(&mut self, commit: &Commit, metadata: &Metadata, change_count: ChangeCount) {
-        let (key, step, saved) = (&commit.request.key, metadata.head, metadata.saved_step());
+        let (step, saved) = (metadata.head, metadata.saved_step());
+        let kind = commit.kind.unwrap_or_else(|| undeclared::kind_after_a_save(&commit.request.key));
         let follows_only_evaluations = self.last_other_write <= saved && saved < self.last_evaluation;
-        let is_evaluation = key.contains(EVALUATION);
         let mut is_news = false;
-        if is_evaluation || PREPARATIONS.iter().any(|part| key.contains(part)) {
+        if kind != StepKind::Other {
             // A loop does not accept the loss of an evaluation that wrote one of its own variables.
             for &id in commit.writes.iter() {
                 is_news |= self.written.insert(id, step).is_none_or(|last| last <= saved);
@@ -51,7 +48,7 @@ impl Evaluations {
             self.last_other_write = step;
             self.written.clear();
         }
-        if is_evaluation {
+        if kind == StepKind::Evaluation {
             self.last_evaluation = step;
         }
         if is_news && follows_only_evaluations {

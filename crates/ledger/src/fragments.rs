@@ -65,7 +65,9 @@ impl Fragment {
     }
 }
 
-fn bytes_of_declaration(Declaration { variable, first_value, provenance }: &Declaration) -> usize {
+fn bytes_of_declaration(
+    Declaration { variable, first_value, provenance, named_source }: &Declaration,
+) -> usize {
     // A manifest has the value in base64.
     let value = if let Initializer::Value(value) = &variable.init { value.bytes().len() * 4 / 3 } else { 0 };
     let tasks: usize = variable.constraint.tasks.iter().map(|name| NUMBER_BYTES + name.len()).sum();
@@ -73,7 +75,9 @@ fn bytes_of_declaration(Declaration { variable, first_value, provenance }: &Decl
         Provenance::Checkpoint { workspace, id } => workspace.len() + id.len(),
         _ => 0,
     };
-    let names = variable.name.len() + variable.origin.0.len() + tasks + source;
+    let named =
+        named_source.as_ref().map_or(0, |it| it.name.len() + it.location.as_deref().map_or(0, str::len));
+    let names = variable.name.len() + variable.origin.0.len() + tasks + source + named;
     value + names + NUMBER_BYTES * variable.cuts.len() + first_value.as_deref().map_or(0, bytes_of_parts)
 }
 

@@ -163,6 +163,15 @@ impl History {
         self.spans_leading_to(StepNumber(0), head).into_iter().flat_map(|span| span.series(unfilled))
     }
 
+    /// The same steps as [`Self::steps`] gives, as the stretches that hold them and their offsets there.
+    pub fn stretches(
+        &self,
+        after: StepNumber,
+        head: StepNumber,
+    ) -> impl Iterator<Item = (Cow<'_, Packed>, Range<usize>)> {
+        self.spans_leading_to(after, head).into_iter().map(|span| span.packed())
+    }
+
     /// A test of whether a step leads to `head`.
     pub fn leads_to(&self, head: StepNumber) -> impl Fn(StepNumber) -> bool + use<> {
         let spans: Vec<_> = self.spans_leading_to(StepNumber(0), head).iter().map(Span::numbers).collect();

@@ -34,6 +34,7 @@ pub mod saving;
 pub mod sessions;
 pub mod shard_versions;
 mod stretch;
+mod undeclared;
 mod undone_drops;
 mod uploads;
 pub mod variable_drops;

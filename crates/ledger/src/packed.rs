@@ -58,6 +58,8 @@ pub struct Series {
     pub keys: u32,
     /// The length of each.
     pub key_bytes: u32,
+    /// Where the text of the stem is in its stretch's lines.
+    stem_at: u32,
 }
 
 /// One step. Stems are numbered in the order that they first appear.
@@ -154,6 +156,12 @@ impl Packed {
         Cow::Owned(self.find_series(offsets, unfilled))
     }
 
+    /// The stem of one of its series.
+    pub fn stem_of(&self, series: &Series) -> &str {
+        let text = &self.lines[series.stem_at as usize..][..series.key_bytes as usize];
+        str::from_utf8(text).expect("it was read from there as text")
+    }
+
     /// The steps at these offsets as a client is told of them, with what `to_redo` picks from each series of a run.
     pub fn describe(
         &self,
@@ -208,6 +216,7 @@ impl Packed {
                     last_step: step,
                     keys: 0,
                     key_bytes,
+                    stem_at: (parts.stem.as_ptr().addr() - self.lines.as_ptr().addr()) as u32,
                 });
                 all.len() - 1
             });

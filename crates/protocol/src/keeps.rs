@@ -47,6 +47,15 @@ pub enum Provenance {
     File(u64),
 }
 
+/// What a graph called the source of a warm start. It tells a program that has changed from a name or a path that has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedSource {
+    /// A file's path, or a checkpoint's name or id. There is none for a workspace's last save.
+    pub location: Option<String>,
+    /// The name of the tensor or the variable there.
+    pub name: String,
+}
+
 /// A variable in a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedVariableInfo {

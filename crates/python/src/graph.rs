@@ -460,8 +460,8 @@ impl PyStep {
         for (id, variable) in (0..).map(VariableRef).zip(self.step.graph.variables()) {
             let Some((json, rest)) = imports.get(&variable.name) else { continue };
             let (source, fit, is_optional, is_fork) = parse(json, &variable.origin.0)?;
-            let import =
-                Import { source, rest: initializer(rest, &variable.origin.0)?, fit, is_optional, is_fork };
+            let rest = initializer(rest, &variable.origin.0)?;
+            let import = Import { fit, is_optional, is_fork, ..Import::new(source, rest) };
             step.graph.set_initializer(id, Initializer::Import(Box::new(import))).map_err(graph_error)?;
         }
         Ok(Self { step: Arc::new(step) })
@@ -472,7 +472,11 @@ impl PyStep {
         self.with_initializers(|variable, import| {
             let Some(json) = sources.get(&variable.name) else { return Ok(None) };
             let source = parse(json, &variable.origin.0)?;
-            Ok(Some(Initializer::Import(Box::new(Import { source, ..import.clone() }))))
+            let mut changed = Import { source, ..import.clone() };
+            if let ImportSource::Checkpoint { checkpoint, .. } = &import.source {
+                changed.pinned_from.get_or_insert_with(|| checkpoint.clone().unwrap_or_default());
+            }
+            Ok(Some(Initializer::Import(Box::new(changed))))
         })
     }
 
@@ -484,8 +488,7 @@ impl PyStep {
             if read.contains(&*variable.name) {
                 let zero = stepwise_tensor::Tensor::zeros(variable.dtype, &[]).expect("a scalar is small");
                 let rest = Initializer::Value(zero);
-                let (source, fit) = (ImportSource::Upload(Default::default()), Default::default());
-                let nothing = Import { source, rest, fit, is_optional: false, is_fork: false };
+                let nothing = Import::new(ImportSource::Upload(Default::default()), rest);
                 step.graph
                     .set_initializer(id, Initializer::Import(Box::new(nothing)))
                     .map_err(graph_error)?;

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from stepwise._session import running
+from stepwise._session.outline import Numbers
 from stepwise._session.step import CompiledStep, Work
 from stepwise.data import Dataset
 from stepwise.errors import InvalidRequest, OutcomeUnknown, Overloaded, StepsLost, Unavailable
@@ -39,9 +40,9 @@ class Batches:
     def forget(self, before: int) -> None:
         """Lets go of batches that no rollback can ask for."""
 
-    def count_done(self, committed: Callable[[], list[int]]) -> int:
+    def count_done(self, committed: Callable[[], Numbers]) -> int:
         """How many batches have committed with no gap. `committed` finds their indices in the history."""
-        return nth_missing(committed(), 0)
+        return committed().nth_missing(0)
 
     def look_beyond_length(self, count: int) -> None:
         """Raises the length towards this count, if it was only an estimate and there are more batches."""
@@ -63,7 +64,7 @@ class Epochs(Batches):
             raise ValueError(f"the step does not read {dataset!r}")
         self._dataset = dataset
 
-    def count_done(self, committed: Callable[[], list[int]]) -> int:
+    def count_done(self, committed: Callable[[], Numbers]) -> int:
         dataset, session = self._dataset, self._step.session
         # Other loops may have moved the position. And a crashed one's last steps may still be committing.
         while True:
@@ -82,8 +83,8 @@ class Epochs(Batches):
             )
         # Steps that committed behind a failed one have had their batches, and will not take another. If the
         # position is another order's, either this loop ended earlier, or its next step fails and says why.
-        self.length = dataset.steps if remaining is None else nth_missing(indices, remaining)
-        return nth_missing(indices, 0)
+        self.length = dataset.steps if remaining is None else indices.nth_missing(remaining)
+        return indices.nth_missing(0)
 
     def end_at(self, index: int) -> bool:
         # After a whole pass, the program may have restarted the dataset for its next loop.
@@ -155,15 +156,6 @@ class Buffered(Batches):
         while self.first < before and self._kept:
             self.kept_bytes -= self._kept.popleft().feeds.nbytes + _OVERHEAD_BYTES
             self.first += 1
-
-
-def nth_missing(indices: list[int], n: int) -> int:
-    """Of the natural numbers that are not among `indices`, the one that has `n` before it."""
-    for index in sorted(set(indices)):
-        if index > n:
-            break
-        n += 1
-    return n
 
 
 def by_index(step: CompiledStep, batches: Any) -> Batches:

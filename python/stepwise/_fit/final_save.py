@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import warnings
 
-from stepwise._fit.keys import is_own
+from stepwise._fit.keys import last_step_in
 from stepwise._session.base import Session, checked_name
 from stepwise._session.records import Checkpoint
 from stepwise.errors import CheckpointError, SaveUnfinished
@@ -28,8 +28,8 @@ class FinalSave:
         known = self._session._known_loops()
         if self._prefix in known.unended:
             # Its program may have been killed just after the final save.
-            history = self._session.history()
-            return any(step == self._taken.step and is_own(key, self._prefix) for step, key in history)
+            history, step = self._session._outline(), self._taken.step
+            return step in history.steps and last_step_in(history.until(step), self._prefix) == step
         return self._prefix not in known.interrupted
 
     def note_batch(self) -> None:
@@ -75,7 +75,8 @@ class FinalSave:
 
     def _earlier_ends(self) -> list[Checkpoint]:
         """Those of them that hold all of the loop's steps that stand, if there are any such steps."""
-        history = self._session.history() if (kept := self._kept()) else []
-        last = next((it.step for it in reversed(history) if is_own(it.key, self._prefix)), None)
-        holding = {it.step for it in history if last is not None and it.step >= last}
-        return [it for it in kept if it.step in holding]
+        if not (kept := self._kept()):
+            return []
+        history = self._session._outline()
+        last = last_step_in(history, self._prefix)
+        return [it for it in kept if 0 < last <= it.step and it.step in history.steps]

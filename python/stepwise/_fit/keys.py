@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import re
 
+from stepwise._session.outline import Numbers, Outline
+
 SKIPPED = "/skipped"
 _INDEX = re.compile(r"0|[1-9][0-9]*")
 _DRAIN = re.compile(r"pending-(\d+)-\d+")
@@ -17,6 +19,21 @@ def index_in(key: str, prefix: str) -> int | None:
     """The index of the batch that a key is for, if it is of the loop with this prefix."""
     tail = key.removeprefix(prefix).removesuffix(SKIPPED)
     return int(tail) if key.startswith(prefix) and _INDEX.fullmatch(tail) else None
+
+
+def indices_in(history: Outline, prefix: str) -> Numbers:
+    """Those of the loop's batches that stand, whether trained on or skipped."""
+    return history.counted(prefix) | history.counted(prefix, SKIPPED)
+
+
+def last_batch_in(history: Outline, prefix: str) -> int:
+    """The step of the loop's last batch, or 0."""
+    return next((step for step, key in reversed(history.ends) if index_in(key, prefix) is not None), 0)
+
+
+def last_step_in(history: Outline, prefix: str) -> int:
+    """The loop's last step of any kind, or 0."""
+    return next((step for step, key in reversed(history.ends) if is_own(key, prefix)), 0)
 
 
 def is_own(key: str, prefix: str) -> bool:

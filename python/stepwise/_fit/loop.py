@@ -127,7 +127,7 @@ class Loop:
         return self.report
 
     def _run_to_end(self) -> None:
-        with self.step.session._notes.listening() as self.submitter.heard:
+        with self.step.session._notes.listening() as self.submitter.heard, self.saver.backstop.watching():
             while not self._attempt():
                 pass
         progress = self.progress
@@ -229,7 +229,8 @@ class Loop:
             return False
         if not self._follows_window():
             return False
-        work = self.submitter.work(index) if index < self.progress.end else None
+        with self.saver.backstop:
+            work = self.submitter.work(index) if index < self.progress.end else None
         if work is None:
             self.is_exhausted |= index < self.progress.end
             # A known length needs no remembering, and a dataset's grows if steps before this loop are lost.
@@ -250,6 +251,7 @@ class Loop:
         self.is_submitting = True
         self.window.append(self.submitter.submit(work, index))
         self.is_submitting = False
+        self.saver.backstop.submitted += 1
         self.step.session._notes.loops.add(self.prefix)
         self.progress.reached = max(self.progress.reached, index + 1)
         return True
@@ -277,7 +279,8 @@ class Loop:
         self.window.popleft()
         result = None if index in self.skips else result
         self.report.last = self.report.last if result is None else result
-        self.callback.report(index, result)
+        with self.saver.backstop:
+            self.callback.report(index, result)
         self.submitter.unreported.pop(index, None)
         self.display.advance(index, result)
         self.progress.advance()

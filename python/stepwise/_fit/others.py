@@ -16,7 +16,8 @@ import itertools
 from stepwise._fit.keys import index_in, is_own
 from stepwise._session import claims, evaluations
 from stepwise._session.base import Session
-from stepwise._session.records import Commit, KnownLoops
+from stepwise._session.outline import Outline
+from stepwise._session.records import KnownLoops
 from stepwise._session.running import RunningLoop
 from stepwise.errors import Loss
 
@@ -34,8 +35,8 @@ class Others:
         """The loops that were orphaned when this call began."""
         self._left_by_earlier_program: list[str] | None = None
         """The run's loops that had raised before this program, which is being run again, came to this one."""
-        self._last_change: str | None = None
-        """The key of the last change in the history that the loop went on from."""
+        self._last_changes: list[str] = []
+        """The key of the last change in the history that the loop went on from is among these."""
 
     def announce(self) -> None:
         """Tells the leader of the loop. The history comes after this, and has any earlier write."""
@@ -50,14 +51,22 @@ class Others:
             self._left_by_earlier_program = [] if self._loop.prefix in called else left
         self._is_forgotten = self._loop.prefix.startswith(tuple(known.forgotten))
 
-    def go_on_from(self, history: list[Commit]) -> None:
-        self._last_change = next((key for _, key in reversed(history) if self._is_change(key)), None)
+    def go_on_from(self, history: Outline) -> None:
+        self._last_changes = []
+        for series in sorted(history.series, key=lambda it: -it.last_step):
+            # Only the last keys of a series can be this call's evaluations, whose steps do not show.
+            key = next(
+                itertools.filterfalse(self._loop.harmless.__contains__, series.keys_from_the_last()), None
+            )
+            if key is not None and self._is_change(key):
+                self._last_changes.append(key)
+                if key == series.key(series.numbers[-1]):
+                    return
 
-    def find_undone(self, history: list[Commit], losses: list[Loss], had_ended: bool) -> str | None:
+    def find_undone(self, history: Outline, losses: list[Loss], had_ended: bool) -> str | None:
         """Describes a change that these losses undid. The loop may have ended before them."""
-        standing = {key for _, key in history}
-        if self._last_change is not None and self._last_change not in standing:
-            return f"undid the step {self._last_change!r}"
+        for key in itertools.filterfalse(history.has_key, self._last_changes):
+            return f"undid the step {key!r}"
         # The program passes over a loop that has ended, and comes to these again.
         later = (self._left_by_earlier_program or []) if had_ended else []
         for loss in losses:
@@ -65,7 +74,7 @@ class Others:
             own = set(loss.keys_to_redo)
             for key in loss.keys:
                 is_left = key in own and any(is_own(key, it) for it in later)
-                if key not in standing and not is_left and self._is_change(key, key in own):
+                if not is_left and self._is_change(key, key in own) and not history.has_key(key):
                     return f"undid the step {key!r}"
         if any(loss.hides_write for loss in losses):
             return "may have undone a write, which may have changed its variables"
@@ -73,16 +82,15 @@ class Others:
             return "may have undone a write of which the masters kept no record"
         return None
 
-    def find_orphaned(self, history: list[Commit], losses: list[Loss]) -> str | None:
+    def find_orphaned(self, history: Outline, losses: list[Loss]) -> str | None:
         """Describes a change that these losses undid, and whose own run cannot be told so just now."""
-        standing = {key for _, key in history}
         for key in self.known.orphaned_keys:
             is_idle = claims.is_claim(key) or evaluations.labels_in(key, of_writes=False) is not None
-            if key not in standing and not is_idle:
+            if not history.has_key(key) and not is_idle:
                 return f"undid the step {key!r}, whose program has gone"
         if all(loss.exact for loss in losses):
             return None
-        keys = (key for _, key in history)
+        keys = (key for _, key in history.ends)
         beside = list(itertools.dropwhile(lambda key: index_in(key, self._loop.prefix) is None, keys))
         for prefix in self.known.orphaned:
             if prefix not in (self._orphaned_before or ()) or any(is_own(key, prefix) for key in beside):

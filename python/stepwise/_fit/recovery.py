@@ -11,10 +11,11 @@ import warnings
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from stepwise._fit.batches import Batches, Epochs, nth_missing
+from stepwise._fit import drops
+from stepwise._fit.batches import Batches, Epochs
 from stepwise._fit.display import Display
 from stepwise._fit.drains import Drains
-from stepwise._fit.keys import SKIPPED, index_in, is_own
+from stepwise._fit.keys import SKIPPED, index_in, indices_in, is_own, last_step_in
 from stepwise._fit.others import Others
 from stepwise._fit.progress import Progress
 from stepwise._fit.report import FitReport
@@ -25,7 +26,7 @@ from stepwise._fit.submitter import Acknowledged, Refused, Submitter
 from stepwise._graph.graph import Graph
 from stepwise._ops.elementwise import check
 from stepwise._session.claims import is_claim
-from stepwise._session.records import Commit
+from stepwise._session.outline import Numbers, Outline
 from stepwise._session.step import CompiledStep
 from stepwise.errors import (
     InvalidRequest,
@@ -126,9 +127,7 @@ class Recovery:
             for loss in losses:
                 self._warn_of_others(loss)
         self.others.go_on_from(history)
-        self.submitter.last_step = next(
-            (step for step, key in reversed(history) if is_own(key, self.prefix)), 0
-        )
+        self.submitter.last_step = last_step_in(history, self.prefix)
         if self.progress.reached is None and (waived := start.find_waived(history)):
             name, loss = waived
             self.report.losses += self.submitter.unknown([loss])
@@ -140,10 +139,11 @@ class Recovery:
         if self.progress.reached is None or not all(loss.exact for loss in self.report.losses):
             self._check_is_same_run(history)
         if self.progress.reached is None:
-            self.drains.note(key for _, key in history)
+            self.drains.note(key for _, key in history.ends)
             if not self._standing(history):
                 self.drains.refuse_leftovers()
             start.check_writes(history)
+            drops.check(self.step, self.prefix, history, lambda: self._had_ended(history))
             start.secure(history, self.saver)
         if self.step._datasets():
             self._position_datasets(start, history)
@@ -162,12 +162,12 @@ class Recovery:
         self.display.restart(self.progress.done, self._limit())
         self.unsure = False
 
-    def _announce(self) -> list[Commit]:
+    def _announce(self) -> Outline:
         """Gives the history. A session that a fault has only cut off is first given time to come back."""
         deadline, lost = time.monotonic() + RECONNECTION_SECONDS, self.unacknowledged
         while True:
             self.others.announce()
-            history = self.step.session.history()
+            history = self.step.session._outline()
             if (
                 not lost
                 or time.monotonic() >= deadline
@@ -179,10 +179,10 @@ class Recovery:
     def _check_for_later_losses(self, known: list[Loss]) -> None:
         """The history may show a rollback that the loop has yet to hear of, and that is the one to blame."""
         newest = max(loss.generation for loss in known)
-        if later := [loss for loss in self.step.session.losses() if loss.generation > newest]:
+        if later := self.step.session._losses_since(newest):
             raise StepsLost("the workspace has rolled back again", known + later)
 
-    def _why_beyond_repair(self, start: Start, history: list[Commit], losses: list[Loss]) -> str | None:
+    def _why_beyond_repair(self, start: Start, history: Outline, losses: list[Loss]) -> str | None:
         """None if running this call's batches again makes up for these losses, so that it may accept them."""
         deepest, notes = min(losses, key=lambda loss: loss.restored_step), self.step.session._notes
         rollback, verb = (
@@ -221,25 +221,25 @@ class Recovery:
             )
         return None
 
-    def _had_ended(self, history: list[Commit]) -> bool:
+    def _had_ended(self, history: Outline) -> bool:
         """Whether this call finds that the loop has no batch left."""
         if self.progress.reached is not None:
             return False
         standing = self._standing(history)
         return standing >= self._limit() or (standing > 0 and self.batches.end_at(standing))
 
-    def _goes_on_from(self, history: list[Commit]) -> int:
+    def _goes_on_from(self, history: Outline) -> int:
         """The next batch for which the program will be called, if this history stands."""
         standing = self._standing(history)
         return standing if self.progress.reached is None else min(self.progress.done, standing)
 
-    def _standing(self, history: list[Commit]) -> int:
-        return nth_missing(self._indices(key for _, key in history), 0)
+    def _standing(self, history: Outline) -> int:
+        return indices_in(history, self.prefix).nth_missing(0)
 
     def _limit(self) -> float:
         return min(self.progress.end, math.inf if self.batches.length is None else self.batches.length)
 
-    def _position_datasets(self, start: Start, history: list[Commit]) -> None:
+    def _position_datasets(self, start: Start, history: Outline) -> None:
         try:
             start.position_datasets(history)
         except Displaced:
@@ -247,17 +247,18 @@ class Recovery:
         except (InvalidRequest, KeyConflict) as error:
             raise Refused from error
 
-    def _check_is_same_run(self, history: list[Commit]) -> None:
+    def _check_is_same_run(self, history: Outline) -> None:
         """Refuses to go by another run's steps. The history does not say whose its keys are."""
-        keys = {index: key for _, key in history if (index := index_in(key, self.prefix)) is not None}
-        if not keys or not self.step.session._shares_run:
+        committed, marked = indices_in(history, self.prefix), history.counted(self.prefix, SKIPPED)
+        if not committed or not self.step.session._shares_run:
             return
         last = self._goes_on_from(history) - 1
         # These decide where the loop goes on. Once it has begun, it goes no further than it has come.
-        indices = {last, max(keys)} if self.progress.reached is None else {last}
+        indices = {last, committed.last()} if self.progress.reached is None else {last}
         # This step cannot commit, so it only asks whether the run has taken a key.
         probe = self.step.session.compile(updates=check(Graph().constant(False), _FREE))._prepare({})
-        for key in (keys[index] for index in sorted(indices & keys.keys())):
+        for index in sorted(it for it in indices if it in committed):
+            key = f"{self.prefix}{index}{SKIPPED if index in marked else ''}"
             try:
                 self.submitter.submit_under(key, probe).result()
             except KeyConflict:
@@ -288,7 +289,7 @@ class Recovery:
             advice = (
                 "it has finished, and under a new name it would train on the same batches again"
                 if standing >= self._limit()
-                else f"under a new name, leave out the {len(set(self._committed()))} batches that have run, "
+                else f"under a new name, leave out the {len(self._committed())} batches that have run, "
                 "or they are trained on twice. So feed only the rest, lower `steps`, and restart no dataset"
             )
             error.args = (
@@ -297,17 +298,15 @@ class Recovery:
             )
             raise
 
-    def _committed(self) -> list[int]:
+    def _committed(self) -> Numbers:
         """The indices in the history, whether trained on or skipped. Takes note of the skipped ones."""
-        history = self.step.session.history()
+        history = self.step.session._outline()
         if self.start is not None and self.start.is_overtaken(history):
             # The position that has just been read may not be this loop's.
             raise Refused
-        keys = [key for _, key in history]
-        marked = self._indices(key for key in keys if key.endswith(SKIPPED))
-        plain = self._indices(key for key in keys if not key.endswith(SKIPPED))
+        marked, plain = history.counted(self.prefix, SKIPPED), history.counted(self.prefix)
         self.skips.reconcile(marked, plain)
-        return marked + plain
+        return marked | plain
 
     def _indices(self, keys: Iterable[str]) -> list[int]:
         return [index for key in keys if (index := index_in(key, self.prefix)) is not None]

@@ -6,12 +6,15 @@ import contextlib
 import datetime
 import math
 import numbers
+import threading
 import time
 import warnings
 from collections.abc import Callable
 from concurrent.futures import Future
 
+from stepwise._fit.backstop import Backstop
 from stepwise._session.base import Session
+from stepwise._session.outline import Numbers
 from stepwise._session.records import Checkpoint
 from stepwise.errors import CheckpointError, Error, StepsLost
 
@@ -44,6 +47,8 @@ class Saver:
         self._failing_since: float | None = None
         self.safe = 0
         """Batches before this index are in a checkpoint."""
+        self._counting = threading.Lock()
+        self.backstop = Backstop(session, self._every_seconds, self._count)
 
     @property
     def failing(self) -> bool:
@@ -63,7 +68,7 @@ class Saver:
         # A failing store must not be asked again after every step.
         return self._under_way is None and (due or (hurry and seconds >= 1))
 
-    def save_first(self, step: int, standing: set[int]) -> None:
+    def save_first(self, step: int, standing: Numbers) -> None:
         """Waits for a checkpoint that holds this step, unless saves are to be made only at the end."""
         if min(self._every_steps, self._every_seconds) == math.inf:
             return
@@ -103,4 +108,12 @@ class Saver:
             self._keep(self._at_the_end())
 
     def _keep(self, checkpoint: Checkpoint) -> None:
-        self.count, self.last = self.count + 1, checkpoint
+        with self._counting:
+            self.count, self.last = self.count + 1, checkpoint
+
+    def _count(self, checkpoint: Checkpoint) -> None:
+        """For the backstop's, which may be heard of after a later one."""
+        with self._counting:
+            self.count += 1
+            if self.last is None or self.last.step < checkpoint.step:
+                self.last = checkpoint

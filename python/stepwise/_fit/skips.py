@@ -9,10 +9,9 @@ two sessions of one run cannot both take rows for one index. In release 0.2 the 
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable
-
 from stepwise._fit.keys import SKIPPED
 from stepwise._graph.graph import Graph
+from stepwise._session.outline import Numbers
 from stepwise._session.step import CompiledStep, Work
 from stepwise.errors import StepFailed
 
@@ -64,12 +63,12 @@ class Skips:
         """Takes the other view of a batch, which another session may have skipped or trained on."""
         self._indices ^= {index}
 
-    def reconcile(self, marked: Iterable[int], plain: Collection[int]) -> None:
+    def reconcile(self, marked: Numbers, plain: Numbers) -> None:
         """Takes in the indices that the history holds with the suffix, and those that it holds without."""
         self._marked = set(marked)
-        self._only_marked = self._marked.difference(plain)
+        self._only_marked = {it for it in marked if it not in plain}
         if self.reads_datasets:
-            self._lost_marks = (self._lost_marks | self._indices).intersection(plain) - self._marked
+            self._lost_marks = {it for it in self._lost_marks | self._indices if it in plain} - self._marked
         # A fed batch is the same after a rollback, so it is skipped again without being tried. But a rollback
         # may change which of a dataset's batches an index stands for.
         self._indices = {*self._marked, *([] if self.reads_datasets else self._indices)}

@@ -9,10 +9,11 @@ import re
 from collections.abc import Iterable
 from concurrent.futures import Future
 
-from stepwise._fit.keys import SKIPPED, index_in, is_own
+from stepwise._fit.keys import SKIPPED, indices_in, is_own, last_batch_in
 from stepwise._fit.saves import Saver
 from stepwise._session import claims, evaluations
-from stepwise._session.records import BegunLoop, Commit
+from stepwise._session.outline import Outline
+from stepwise._session.records import BegunLoop
 from stepwise._session.step import CompiledStep
 from stepwise.data import Dataset
 from stepwise.errors import InvalidRequest, KeyConflict, Loss, StepsLost
@@ -25,27 +26,29 @@ class Displaced(InvalidRequest):
 class Start:
     """The workspace as one call of `sw.fit` found it."""
 
-    def __init__(self, step: CompiledStep, prefix: str, history: list[Commit], end: float) -> None:
+    def __init__(self, step: CompiledStep, prefix: str, history: Outline, end: float) -> None:
         self._step, self._session, self._prefix = step, step.session, prefix
         self._last_batch = self._last_batch_in(history)
         notes = self._session._notes
-        # It is read after the history, which so shows all that any later loss can undo from before the loop.
-        self._generation = max((loss.generation for loss in self._session.losses()), default=0)
+        self._generation = history.last_loss
         self._was_interrupted = prefix in notes.interrupted
         self._has_returned = prefix in notes.loops and not self._was_interrupted
         # A program that is run again repeats what it did between its loops.
         self._is_rerun = self._last_batch > 0 and prefix not in notes.loops
         for name, claim in self._claims_in(history).items():
             notes.claims.setdefault(name, claim)
-        idle = self._evaluations(key for _, key in history)
-        history = [commit for commit in history if not claims.is_claim(commit.key)]
+        idle = self._evaluations(key for _, key in history.ends)
+        ends = [commit for commit in history.ends if not claims.is_claim(commit.key)]
         # The loop can do without these, but a drop that followed one would be undone with it.
-        self._saved_too = {commit.step for commit in history[-1:] if commit.key in idle}
-        history = [commit for commit in history if commit.key not in idle]
-        before = list(itertools.takewhile(lambda commit: not is_own(commit.key, prefix), history))
+        self._saved_too = {commit.step for commit in ends[-1:] if commit.key in idle}
+        ends = [commit for commit in ends if commit.key not in idle]
         # The program may also have run steps since an earlier call of this loop.
-        since = [commit for commit in history[-1:] if not is_own(commit.key, prefix)]
-        self._needed = {commit.step for commit in before[-1:] + since}
+        self._needed = {commit.step for commit in ends[-1:] if not is_own(commit.key, prefix)}
+        if first := next((commit.step for commit in ends if is_own(commit.key, prefix)), 0):
+            before = history.until(first).ends[:-1]
+            idle |= self._evaluations(key for _, key in before)
+            changes = [step for step, key in before if key not in idle and not claims.is_claim(key)]
+            self._needed.update(changes[-1:])
         # The history lacks this step if a loss that the session has yet to hear of has undone it.
         acknowledged, newest, key = notes.newest
         if newest and acknowledged == notes.acknowledged and not is_own(key, prefix):
@@ -61,10 +64,10 @@ class Start:
         self.has_undone_restart = False
         """Whether it has put back a position that this session's program had restarted."""
 
-    def is_lost(self, history: list[Commit], losses: list[Loss], is_under_way: bool) -> bool:
+    def is_lost(self, history: Outline, losses: list[Loss], is_under_way: bool) -> bool:
         """Whether these losses, which left this history, undid a step from before the loop."""
         notes = self._session._notes
-        if not self._needed.issubset(commit.step for commit in history) or self._hides_steps(history, losses):
+        if any(it not in history.steps for it in self._needed) or self._hides_steps(history, losses):
             notes.refused[self._prefix] = max(loss.generation for loss in losses)
             return True
         # An earlier call found so, and the program has not acknowledged that.
@@ -88,7 +91,7 @@ class Start:
         last = self._session._last_loop()
         return (last.end or 0) if last is not None and last.prefix == self._record.prefix else 0
 
-    def _hides_steps(self, history: list[Commit], losses: list[Loss]) -> bool:
+    def _hides_steps(self, history: Outline, losses: list[Loss]) -> bool:
         """Whether a loss from before this call may have undone any run's steps, without listing them."""
         earlier = [it for it in losses if it.generation <= self._generation]
         if self._was_interrupted or all(it.exact or self._ends_evaluation(it) for it in earlier):
@@ -100,16 +103,16 @@ class Start:
         is_recorded = self._recording is not None and self._recording.exception() is None
         return is_recorded or self._session._notes.newest[1] > 0
 
-    def _is_unaccounted(self, history: list[Commit], losses: list[Loss]) -> bool:
+    def _is_unaccounted(self, history: Outline, losses: list[Loss]) -> bool:
         """Whether the losses may have undone an earlier program's steps, going by the run's last loop."""
         is_vague, last = (
             not all(it.exact or self._ends_evaluation(it) for it in losses),
             self._session._last_loop(),
         )
-        done = len({index_in(key, self._prefix) for _, key in history} - {None})
+        done = len(indices_in(history, self._prefix))
         if last is None or last.prefix != self._record.prefix:
             return is_vague and not done
-        if last.after and all(commit.step != last.after for commit in history):
+        if last.after and last.after not in history.steps:
             return True
         # What was undone after a loop had stopped is not its own, and it is now to go on from there.
         goes_on = last.end is not None and last.end <= done < (self._record.end or math.inf)
@@ -129,9 +132,9 @@ class Start:
     def _undid_earlier_steps(self, loss: Loss) -> bool:
         return not self._earlier_changes(loss).isdisjoint(loss.keys_to_redo)
 
-    def _undid_any_steps(self, loss: Loss, history: list[Commit]) -> bool:
+    def _undid_any_steps(self, loss: Loss, history: Outline) -> bool:
         """Whether it undid an earlier step, of whichever run, that has not committed again."""
-        return bool(self._earlier_changes(loss).difference(key for _, key in history))
+        return not all(map(history.has_key, self._earlier_changes(loss)))
 
     def _earlier_changes(self, loss: Loss) -> set[str]:
         # A drop that followed an evaluation is undone with it.
@@ -148,28 +151,30 @@ class Start:
             idle = self._evaluations(loss.keys).intersection(self._earlier_keys(loss), loss.keys_to_redo)
             self._session._notes.waived.update(dict.fromkeys(evaluations.changed_by(idle), loss))
 
-    def find_waived(self, history: list[Commit]) -> tuple[str, Loss] | None:
+    def find_waived(self, history: Outline) -> tuple[str, Loss] | None:
         """A variable of a new loop's that is as a loss left it, if only another loop has accepted that."""
         waived = self._session._notes.waived
         # The order of a dataset matters only with its position.
         names = self._step._variables().difference(f"{data.name}/order" for data in self._step._datasets())
         for name in sorted(names) if waived and not self._last_batch else ():
             for label in evaluations.labels_of(name).intersection(waived):
-                later = [commit for commit in history if commit.step > waived[label].restored_step]
+                later = history.after(waived[label].restored_step)
                 is_restarted = label in evaluations.changed_by(self._restarts(name, later))
-                if not is_restarted and not self._is_set(name, {step for step, _ in later}):
+                if not is_restarted and not self._is_set(name, later):
                     return name, waived[label]
         return None
 
-    def _restarts(self, name: str, commits: list[Commit]) -> list[str]:
+    def _restarts(self, name: str, history: Outline) -> list[str]:
         """The keys of datasets' restarts, and that of a metric's last reset."""
         reset = self._session._notes.resets.get(name)
-        return [key for _, key in commits if "/restart-" in key or key == reset]
+        restarts = [key for _, key in history.ends if "/restart-" in key]
+        return [*restarts, reset] if reset is not None and history.has_key(reset) else restarts
 
-    def _is_set(self, name: str, steps: set[int]) -> bool:
+    def _is_set(self, name: str, history: Outline) -> bool:
         """Whether a variable begins afresh: by one of these steps, a drop, or a dataset's new files."""
         session, notes = self._session, self._session._notes
-        if name in notes.drops or steps & {notes.writes.get(name), notes.assignments.get(name)}:
+        steps = notes.writes.get(name, 0), notes.assignments.get(name, 0)
+        if name in notes.drops or any(it in history.steps for it in steps):
             return True
         datasets = (data for data in self._step._datasets() if data.name == name.rpartition("/")[0])
         return any(not data._is_alike(data._last_pass(session)) for data in datasets)
@@ -178,13 +183,12 @@ class Start:
         """Those whose steps only evaluated, and changed no variable that the loop uses."""
         return evaluations.among(keys, spared=self._step._variables())
 
-    def secure(self, history: list[Commit], saver: Saver) -> None:
+    def secure(self, history: Outline, saver: Saver) -> None:
         """Saves the steps before the loop, so that no failure can undo them."""
-        standing = {commit.step for commit in history}
-        if steps := self._needed | (self._saved_too & standing):
-            saver.save_first(max(steps), standing)
+        if steps := self._needed | {it for it in self._saved_too if it in history.steps}:
+            saver.save_first(max(steps), history.steps)
 
-    def check_writes(self, history: list[Commit]) -> None:
+    def check_writes(self, history: Outline) -> None:
         """Refuses, once, to carry on from variables that the program has set back by being run again."""
         if self._is_rerun and (names := self._take_replaced(history)):
             raise InvalidRequest(
@@ -193,22 +197,24 @@ class Start:
                 "write, assign or drop only when the run first starts. If the change is meant, call fit again"
             )
 
-    def _take_replaced(self, history: list[Commit]) -> list[str]:
+    def _take_replaced(self, history: Outline) -> list[str]:
         """The loop's variables that the session has set since the last batch. The session forgets that."""
         notes, built = self._session._notes, self._step._plain.built
         assert built.graph is not None, "the step trains"
-        later = {commit.step for commit in history if commit.step > self._last_batch}
         read, names = set(built.native.read_variables()), []
         for name in dict.fromkeys(built.native.updated_variables()):
             # A step that resets a counter or a metric before each loop leaves no training out.
             is_weight = name in read and built.graph.variables[name].trainable
             steps = {notes.writes.pop(name, 0), notes.assignments.pop(name, 0) if is_weight else 0}
-            if name in notes.drops or steps & later:
+            if name in notes.drops or any(it > self._last_batch and it in history.steps for it in steps):
                 names.append(name)
+        notes.meant_drops.update(
+            it[:2] for it in history.remade if it.name in notes.drops.intersection(names)
+        )
         notes.drops.difference_update(names)
         return names
 
-    def check_files(self, history: list[Commit]) -> None:
+    def check_files(self, history: Outline) -> None:
         """Refuses to carry on in files that were replaced by others of the same names and footers."""
         for dataset in self._step._datasets() if self._last_batch_in(history) else ():
             if dataset._is_lookalike(self._session):
@@ -219,7 +225,7 @@ class Start:
                     f"{self._prefix}0",
                 )
 
-    def position_datasets(self, history: list[Commit]) -> None:
+    def position_datasets(self, history: Outline) -> None:
         """Puts each dataset where the loop's next batch is. It is repeated after a rollback."""
         known, last_batch = self._session._notes.claims, self._last_batch_in(history)
         before, self._claims = dict(known), self._claims_in(history)
@@ -233,7 +239,7 @@ class Start:
                     raise self._displaced(data)
                 self._begin_datasets(history)
             elif self._is_rerun and last_batch <= self._last_batch:
-                self._resume_datasets(last_batch, [key for step, key in history if step > last_batch])
+                self._resume_datasets(last_batch, [key for step, key in history.ends if step > last_batch])
             for data in (data for data in claimed if known[data.name] == self._claims[data.name]):
                 if displacing[data.name]:
                     raise self._displaced(data)
@@ -244,29 +250,31 @@ class Start:
             raise
         self._claims = {name: known[name] for name in self._claims}
 
-    def _displacing(self, dataset: Dataset, known: claims.Claim, history: list[Commit]) -> list[bool]:
+    def _displacing(self, dataset: Dataset, known: claims.Claim, history: Outline) -> list[bool]:
         """For each move under a claim after the `known`, whether it found the position in the loop's order.
 
         There are none if the last has put the dataset where the loop needs it.
         """
-        later = [commit for commit in history if commit.step > known.step]
+        if self._claims[dataset.name].step <= known.step:
+            return []
+        later = history.after(known.step).ends
         first = claims.first_step_in(later, self._session.run, dataset.name)
         moves = {it: found[1] for it in later if it.step > first and (found := dataset._moved_from(it.key))}
         last = max(moves, default=None)
-        if last is None or is_own(last.key, self._prefix) or self._last_batch_in(later) > last.step:
+        if last is None or is_own(last.key, self._prefix) or self._last_batch_in(history) > last.step:
             return []
         return list(moves.values())
 
-    def _follow_claim(self, dataset: Dataset, last: claims.Claim, history: list[Commit]) -> None:
+    def _follow_claim(self, dataset: Dataset, last: claims.Claim, history: Outline) -> None:
         """Stops the move that the last claim was made for, if it is still to come."""
 
-        def has_moved(history: list[Commit]) -> bool:
-            return any(step > last.step and dataset._moved_from(key) for step, key in history)
+        def has_moved(history: Outline) -> bool:
+            return any(step > last.step and dataset._moved_from(key) for step, key in history.ends)
 
         if last.number % 2 and not has_moved(history):
             # Its session may only be paused, and may move the dataset before the next claim has committed.
             dataset._claim(self._session, moves=False)
-            if has_moved(self._session.history()):
+            if has_moved(self._session._outline()):
                 raise self._displaced(dataset)
 
     def _displaced(self, dataset: Dataset) -> Displaced:
@@ -276,22 +284,22 @@ class Start:
             "this program, or stop the other and run this one again"
         )
 
-    def is_overtaken(self, history: list[Commit]) -> bool:
+    def is_overtaken(self, history: Outline) -> bool:
         """Whether a dataset has been claimed since the loop last put them in position."""
         known = self._claims
         return any(
             it.step > known[name].step for name, it in self._claims_in(history).items() if name in known
         )
 
-    def _claims_in(self, history: list[Commit]) -> dict[str, claims.Claim]:
+    def _claims_in(self, history: Outline) -> dict[str, claims.Claim]:
         datasets = self._step._datasets() if self._session._shares_run else []
-        return {data.name: claims.last_in(history, self._session.run, data.name) for data in datasets}
+        return {data.name: claims.last_in(history.ends, self._session.run, data.name) for data in datasets}
 
-    def _begin_datasets(self, history: list[Commit]) -> None:
+    def _begin_datasets(self, history: Outline) -> None:
         """Restarts the datasets that have new files. Earlier loops' keys say where their files were."""
         # A loss may have put these off, and a pass is planned only for a step that has passed them.
         self._step._plain.check(self._session)
-        prefixes = {key.removesuffix(SKIPPED).rpartition("/")[0] for _, key in history}
+        prefixes = {key.removesuffix(SKIPPED).rpartition("/")[0] for _, key in history.ends}
         seen = {location for prefix in prefixes for location in re.findall(r"@([0-9a-f]{12})", prefix)}
         for dataset in self._step._datasets():
             has_moved = bool(seen) and dataset._location() in self._prefix and dataset._location() not in seen
@@ -307,8 +315,7 @@ class Start:
                 self.has_undone_restart |= self._session._notes.restarts[dataset.name] > 0
 
     def _stands_at(self, last_batch: int) -> bool:
-        return self._last_batch_in(self._session.history()) == last_batch
+        return self._last_batch_in(self._session._outline()) == last_batch
 
-    def _last_batch_in(self, history: list[Commit]) -> int:
-        """The step of the loop's last batch, or 0."""
-        return next((step for step, key in reversed(history) if index_in(key, self._prefix) is not None), 0)
+    def _last_batch_in(self, history: Outline) -> int:
+        return last_batch_in(history, self._prefix)

@@ -21,6 +21,7 @@ from stepwise._session.records import (
     LoopState,
     Result,
     SavedVariable,
+    Terms,
     VariableInfo,
 )
 from stepwise._session.snapshot import Rows, Scope, Snapshot
@@ -51,8 +52,7 @@ class Backend(ABC):
     def _release(self, handle: Any) -> None: ...
 
     @abstractmethod
-    def _run(self, handle: Any, key: str, feeds: _core.Feeds, unless: list[str]) -> Committed:
-        """`unless` has the keys that rule the step out, if the session shares its run."""
+    def _run(self, handle: Any, key: str, feeds: _core.Feeds, terms: Terms) -> Committed: ...
 
     @abstractmethod
     def _submit(
@@ -60,7 +60,7 @@ class Backend(ABC):
         handle: Any,
         key: str,
         feeds: _core.Feeds,
-        unless: list[str],
+        terms: Terms,
         finish: Callable[[Committed], Result],
     ) -> Future[Result]: ...
 
@@ -82,6 +82,9 @@ class Backend(ABC):
     def _begin_loop(self, begun: BegunLoop) -> Future[object] | None:
         """Records it for the run's later sessions, if any. It fails if there is a loss to hear of."""
         return None
+
+    def _may_be_fork(self) -> bool:
+        return True
 
     def _last_loop(self) -> BegunLoop | None:
         return None

@@ -31,6 +31,7 @@ from stepwise._session.arguments import (
 from stepwise._session.backend import Backend
 from stepwise._session.budgets import note_change, staged
 from stepwise._session.notes import Notes
+from stepwise._session.outline import Outline, Remade
 from stepwise._session.records import (
     Checkpoint,
     Commit,
@@ -127,7 +128,7 @@ class Session(Backend):
 
     def _read(self, variable: Variable | str, rows: Any) -> np.ndarray:
         """Which rows are meant depends on the variable's shape, so it goes by the shape that it last saw."""
-        name = name_of(variable)
+        self._notes.check_trained([name := name_of(variable)])
 
         def meant(info: VariableInfo) -> Rows:
             if not isinstance(variable, str) and (info.dtype, info.shape) != (variable.dtype, variable.shape):
@@ -190,6 +191,7 @@ class Session(Backend):
             info = find(self.variables(), name)
         result = self._write(info, assignment(info), progress)
         self._notes.writes[name] = result.step
+        self._notes.untrained.pop(name, None)
         return result
 
     def save(
@@ -388,6 +390,7 @@ class Session(Backend):
             names = [it.name for it in snapshot.variables if not growth.stands_in_for(it.name)]
             wanted = {name: name for name in names} if variables is None else variables
             chosen = {key: find(snapshot.variables, name_of(variable)) for key, variable in wanted.items()}
+            self._notes.check_trained(it.name for it in chosen.values())
             held = {info.name: info for info in snapshot.variables}
             indexes = {
                 key + KEYS: held[it.name + KEYS] for key, it in chosen.items() if is_by_key(it.name, held)
@@ -407,7 +410,8 @@ class Session(Backend):
         losses = [error] if isinstance(error, Loss) else error.losses
         # A cluster on a copy of the store has the same folders, and losses of its own.
         news = [it for it in losses if it.folder is not None and it.generation > self._notes.acknowledged]
-        own = self.losses() if news and all(map(self._owns, news)) else []
+        since = min((it.generation for it in news), default=1) - 1
+        own = self._losses_since(since) if news and all(map(self._owns, news)) else []
         for loss in losses:
             if not self._owns(loss) or (loss in news and loss not in own):
                 raise InvalidRequest(f"the loss is not this workspace's, but another's: {loss.workspace!r}")
@@ -419,7 +423,9 @@ class Session(Backend):
         self._acknowledge(generation)
         notes.waived = {label: loss for label, loss in notes.waived.items() if loss not in losses}
         news = [loss for loss in losses if loss.generation > notes.acknowledged]
-        notes.drops.difference_update(name for loss in news for name in loss.undone_drops)
+        for name in (name for loss in news for name in loss.undone_drops):
+            notes.drops.discard(name)
+            notes.untrained.pop(name, None)
         notes.acknowledged = max(notes.acknowledged, generation)
         if news and notes.claims:
             # The loss has been accepted, so this must not raise.
@@ -428,7 +434,7 @@ class Session(Backend):
 
     def _review_claims(self, is_asked_for: bool) -> None:
         """Goes by the claims that a rollback has left, but for any that has overtaken the session."""
-        notes, history = self._notes, self.history()
+        notes, history = self._notes, self._outline().ends
         for name, known in list(notes.claims.items()):
             newest = notes.newest_claims[name] = max(notes.newest_claims.get(name, 0), known.step)
             last = claims.last_in(history, self.run, name)
@@ -442,6 +448,18 @@ class Session(Backend):
     def _history_after(self, step: int) -> list[Commit]:
         """The first of the steps that follow this one. There are some, if any does."""
         return [commit for commit in self.history() if commit.step > step]
+
+    def _outline(self) -> Outline:
+        """What a loop needs of the history, at a cost that does not grow with the steps."""
+        history = self.history()
+        # They are read after the history, which so shows all that any later loss can undo.
+        return Outline.of(history, max((it.generation for it in self.losses()), default=0), self._remade())
+
+    def _remade(self) -> list[Remade]:
+        return []
+
+    def _losses_since(self, generation: int) -> list[Loss]:
+        return [loss for loss in self.losses() if loss.generation > generation]
 
     @abstractmethod
     def losses(self) -> list[Loss]:
@@ -470,6 +488,7 @@ class Session(Backend):
         running.check_change(self, name := name_of(variable), "dropped")
         self._drop(name)
         self._notes.drops.add(name)
+        self._notes.untrained.pop(name, None)
 
     @abstractmethod
     def drop_workspace(self) -> None:

@@ -14,6 +14,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 
 from stepwise._session.connection import Connection
+from stepwise._session.outline import Remade, Series
 from stepwise._session.records import (
     BegunLoop,
     Checkpoint,
@@ -201,8 +202,33 @@ def history(connection: Connection, *, after: int) -> list[Commit]:
     return list(map(Commit._make, connection.call({"History": after})))
 
 
-def losses(connection: Connection) -> list[Loss]:
-    return [Loss.from_wire(fields) for fields in connection.call("Losses")]
+class OutlinePage(NamedTuple):
+    """The protocol's `Outline`."""
+
+    head: int
+    more_after: int | None
+    steps: list[range]
+    series: list[Series]
+    last_loss: int
+    remade: list[Remade]
+
+
+def outline(connection: Connection, *, after: int, head: int | None) -> OutlinePage:
+    fields = connection.call({"Outline": {"after": after, "head": head}})
+    fields["steps"] = [range(it["start"], it["end"]) for it in fields["steps"]]
+    fields["series"] = [
+        Series.like(
+            it["stem"], range(it["numbers"]["start"], it["numbers"]["end"]), it["first_step"], it["last_step"]
+        )
+        for it in fields["series"]
+    ]
+    fields["remade"] = [Remade(**it) for it in fields["remade"]]
+    return OutlinePage(**fields)
+
+
+def losses(connection: Connection, *, since: int | None = None) -> list[Loss]:
+    request = "Losses" if since is None else {"LossesSince": since}
+    return [Loss.from_wire(fields) for fields in connection.call(request)]
 
 
 def acknowledge(connection: Connection, generation: int) -> None:

@@ -2,7 +2,7 @@
 
 Such a step updates nothing but datasets' positions and metrics' counts, if those. The key that is made up for
 it has a label for each, since the history has nothing else from which a later program could tell. The leader
-knows these keys too, in `ledger::evaluations`.
+is told each step's kind instead, and no step may have a key that says otherwise.
 
 The key of a step that writes a few other variables has labels too, for a loop that does not use those.
 """
@@ -12,8 +12,11 @@ from __future__ import annotations
 import re
 from collections.abc import Iterable
 
+from stepwise._session import claims
 from stepwise.data import _label_of
 
+EVALUATION = "evaluation-"
+_MADE_UP = re.compile(r"[0-9a-f]{10}-((?:evaluation-|write-[0-9a-f]{12}-)(?:[0-9a-f]{12}-)*)\d+")
 _EVALUATION = re.compile(r"[0-9a-f]{10}-evaluation-((?:[0-9a-f]{12}-)*)\d+")
 _WRITE = re.compile(r"[0-9a-f]{10}-write-((?:[0-9a-f]{12}-)+)\d+")
 _RESTART = re.compile(r"/restart-([0-9a-f]{12})-\d+-\w+-\w+$")
@@ -26,13 +29,24 @@ _MOST_WRITTEN = 4
 def kind_of(names: list[str]) -> str:
     """The part of the key between the session's token and the count, given the datasets and metrics."""
     labels = "".join(f"{_label_of(name)}-" for name in names)
-    return f"evaluation-{labels}" if len(names) <= _MOST_LABELS else ""
+    return f"{EVALUATION}{labels}" if len(names) <= _MOST_LABELS else ""
 
 
 def kind_of_write(variables: list[str]) -> str:
     """Like `kind_of`, for a step that is no evaluation."""
     labels = "".join(f"{_label_of(name)}-" for name in variables)
     return f"write-{labels}" if 0 < len(variables) <= _MOST_WRITTEN else ""
+
+
+def kind_in(key: str) -> str | None:
+    """What `kind_of` or `kind_of_write` gave, if a key has such a form."""
+    found = _MADE_UP.fullmatch(key)
+    return found[1] if found else None
+
+
+def misleads(key: str, kind: str) -> bool:
+    """Whether a key would say that a step of this kind is of another."""
+    return kind_in(key) not in (None, kind) or _RESTART.search(key) is not None or claims.is_claim(key)
 
 
 def labels_in(key: str, of_writes: bool) -> set[str] | None:

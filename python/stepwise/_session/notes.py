@@ -5,12 +5,12 @@ from __future__ import annotations
 import contextlib
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 from stepwise._session.claims import Claim
 from stepwise._session.records import Result
-from stepwise.errors import Loss
+from stepwise.errors import InvalidRequest, Loss
 
 
 @dataclass
@@ -29,6 +29,10 @@ class Notes:
     """The key of the last step that was submitted to reset each metric. Its answer may be yet to come."""
     drops: set[str] = field(default_factory=set)
     """The variables that it has dropped, unless a loss that it has acknowledged brought them back."""
+    untrained: dict[str, str] = field(default_factory=dict)
+    """The variables that have first values in place of what a finished loop made, each with that loop."""
+    meant_drops: set[tuple[str, int]] = field(default_factory=set)
+    """The drops that it has made and gone on from in the same loop: each name, and the step before."""
     row_state: set[str] = field(default_factory=set)
     """The state of tables by key that its steps declare."""
     found: dict[str, bool] = field(default_factory=dict)
@@ -58,6 +62,14 @@ class Notes:
     acknowledging: threading.RLock = field(default_factory=threading.RLock)
     """While a thread holds this, no other can tell the listeners of a loss, or acknowledge one."""
     _listeners: dict[object, list[Loss]] = field(default_factory=dict)
+
+    def check_trained(self, variables: Iterable[str]) -> None:
+        """Refuses to give out such first values."""
+        for name in filter(self.untrained.__contains__, variables):
+            raise InvalidRequest(
+                f"{name!r} was dropped after the loop '{self.untrained[name]}' had trained it, and that "
+                "loop is not run again, so it has its first value. Use it only when the run first starts"
+            )
 
     @contextlib.contextmanager
     def listening(self) -> Iterator[list[Loss]]:

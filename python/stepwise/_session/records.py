@@ -99,6 +99,18 @@ class BegunLoop(NamedTuple):
     """How many batches it will have run when it stops, if that is known."""
 
 
+StepKind = Literal["Evaluation", "Restart", "Claim", "Other"]
+"""The protocol's."""
+
+
+class Terms(NamedTuple):
+    """What the leader is told of a step, beside its key and its feeds."""
+
+    unless: list[str]
+    """The keys that rule it out, if its session shares its run."""
+    kind: StepKind
+
+
 class Commit(NamedTuple):
     """One entry of `session.history()`."""
 
@@ -178,6 +190,21 @@ class Provenance(NamedTuple):
         return None
 
 
+class NamedSource(NamedTuple):
+    """What a graph called the source of a warm start."""
+
+    location: str | None
+    """A file's path, or a checkpoint's name or id. None stands for a workspace's last save."""
+    name: str
+
+    @classmethod
+    def of(cls, source: dict[str, Any]) -> NamedSource:
+        """That of a native source in a checkpoint or a file."""
+        if saved := source.get("Checkpoint"):
+            return cls(saved["checkpoint"], saved["variable"])
+        return cls(source["File"]["path"], source["File"]["tensor"])
+
+
 @dataclass(frozen=True)
 class VariableInfo:
     """A variable that exists in a workspace."""
@@ -202,6 +229,7 @@ class VariableInfo:
     )
     _is_of_0_2: bool = field(default=False, compare=False, repr=False)
     """Whether the leader says that it has no role. Every later release gives one."""
+    _named_source: NamedSource | None = field(default=None, compare=False, repr=False)
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
@@ -211,9 +239,9 @@ class VariableInfo:
         divided = fields["shards"], tuple(fields["first_rows"])
         began, replaces = Provenance.from_wire(fields["provenance"]), fields["replaces_saved"]
         role: Any = fields["role"] or "Unknown"
-        return cls(
-            *declared, *held, *divided, began, replaces, fields["id"], role, fields["role"] == "Unknown"
-        )
+        named = fields["named_source"] and NamedSource(**fields["named_source"])
+        rest = began, replaces, fields["id"], role, fields["role"] == "Unknown", named
+        return cls(*declared, *held, *divided, *rest)
 
 
 @dataclass(frozen=True)

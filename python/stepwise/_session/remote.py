@@ -25,6 +25,7 @@ from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import ends_within
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall
 from stepwise._session.growth import Growth, stands_in_for
+from stepwise._session.outline import Numbers, Outline
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import (
     BegunLoop,
@@ -36,6 +37,7 @@ from stepwise._session.records import (
     LoopState,
     Result,
     SavedVariable,
+    Terms,
     VariableInfo,
 )
 from stepwise._session.slow_steps import SlowStep
@@ -221,6 +223,33 @@ class RemoteSession(Session):
     def _history_after(self, step: int) -> list[Commit]:
         return control.history(self._connection, after=step)
 
+    @staged
+    def _outline(self) -> Outline:
+        try:
+            return self._outline_of(0, None)
+        except InvalidRequest:
+            # A leader from before protocol 14 does not know that request.
+            return super()._outline()
+
+    def _outline_of(self, after: int, head: int | None) -> Outline:
+        pages = [control.outline(self._connection, after=after, head=head)]
+        while (more := pages[-1].more_after) is not None:
+            pages.append(control.outline(self._connection, after=more, head=pages[0].head))
+        if pages[-1].head != (head or pages[0].head):
+            raise Unavailable("the masters' log was lost while the history was being read")
+        series, steps = (
+            [it for page in pages for it in page.series],
+            (it for page in pages for it in page.steps),
+        )
+        return Outline(series, Numbers(steps), self._outline_of, pages[0].last_loss, pages[-1].remade)
+
+    def _losses_since(self, generation: int) -> list[Loss]:
+        try:
+            return control.losses(self._connection, since=generation)
+        except InvalidRequest:
+            # A leader from before protocol 14 does not know that request.
+            return super()._losses_since(generation)
+
     def losses(self) -> list[Loss]:
         return control.losses(self._connection)
 
@@ -288,19 +317,19 @@ class RemoteSession(Session):
     def _release(self, handle: int) -> None:
         self._native.release(handle)
 
-    def _run(self, handle: int, key: str, feeds: _core.Feeds, unless: list[str]) -> Committed:
-        return self._native.run(handle, key, feeds, unless)
+    def _run(self, handle: int, key: str, feeds: _core.Feeds, terms: Terms) -> Committed:
+        return self._native.run(handle, key, feeds, terms)
 
     def _submit(
         self,
         handle: int,
         key: str,
         feeds: _core.Feeds,
-        unless: list[str],
+        terms: Terms,
         finish: Callable[[Committed], Result],
     ) -> Future[Result]:
         call = StepCall(self._connection, finish, key)
-        number = self._native.submit(call, handle, key, feeds, unless)
+        number = self._native.submit(call, handle, key, feeds, terms)
         call._ask_to_stop = functools.partial(self._native.cancel, number)
         return call
 
@@ -319,6 +348,9 @@ class RemoteSession(Session):
 
     def _begin_loop(self, begun: BegunLoop) -> Future[object] | None:
         return control.start_begin_loop(self._connection, begun) if self._shares_run else None
+
+    def _may_be_fork(self) -> bool:
+        return isinstance(control.beginning(self._connection), dict)
 
     def _last_loop(self) -> BegunLoop | None:
         return control.last_loop(self._connection) if self._shares_run else None

@@ -27,13 +27,16 @@ from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import Background, abandon, ends_within, wait_or_cancel
 from stepwise._session.growth import Growth
 from stepwise._session.kept import Kept
+from stepwise._session.outline import Remade
 from stepwise._session.records import (
     Checkpoint,
     Commit,
     DamagedPart,
     Explanation,
+    NamedSource,
     Provenance,
     SavedVariable,
+    Terms,
     VariableInfo,
 )
 from stepwise._session.serial_checkpoints import (
@@ -47,6 +50,7 @@ from stepwise._session.serial_checkpoints import (
     variables_of,
 )
 from stepwise._session.snapshot import Rows, Scope, Snapshot
+from stepwise._session.sources import named_sources
 from stepwise._session.step import Committed, failed
 from stepwise.errors import (
     CheckpointError,
@@ -71,6 +75,7 @@ class _Drop(NamedTuple):
     id: int
     after: int
     """The last step that stood then."""
+    was_grown: bool = False
 
 
 @dataclasses.dataclass
@@ -79,6 +84,8 @@ class _Compiled:
     held_arrays: dict[str, np.ndarray]
     used: frozenset[str]
     """The variables that it reads or updates."""
+    named: dict[str, NamedSource]
+    """What its graph calls their sources. The step may have ids in place of checkpoints' names."""
     removals: int = -1
     """How often the session had dropped or restored when the step's variables were last known to exist."""
 
@@ -134,6 +141,8 @@ class SerialSession(Session):
         self._drops: list[_Drop] = []
         self._copied: dict[str, Provenance | None] = {}
         """The variables that are copies, and so have no initializer to differ from. None if it began cold."""
+        self._named: dict[tuple[str, Provenance | None], NamedSource] = {}
+        """What its graph called the source of each of those."""
         self._removals = 0
         self._why_closed = "the session is closed"
         sessions[workspace] = self
@@ -195,6 +204,12 @@ class SerialSession(Session):
             self._check_open()
             return [Commit(done.step, key) for key, done in self._keys.items()]
 
+    def _remade(self) -> list[Remade]:
+        with self._turn():
+            ids, last_of_each = self._identified(), {it.id: it for it in self._drops}.values()
+            drops = (it for it in last_of_each if not it.was_grown and ids.get(it.name, it.id) > it.id)
+            return [Remade(it.name, it.after, it.name not in self._used) for it in drops]
+
     def losses(self) -> list[Loss]:
         standing = {done.step for done in list(self._keys.values())}
         return [
@@ -223,6 +238,7 @@ class SerialSession(Session):
                     _id=ids[it.name],
                     provenance=self._copied.get(it.name),
                     _replaces_saved=it.name in later,
+                    _named_source=self._named.get((it.name, self._copied.get(it.name))),
                 )
                 for it in infos
             ]
@@ -295,7 +311,8 @@ class SerialSession(Session):
 
     def _compile(self, built: BuiltStep, placer: str) -> tuple[_Compiled, Explanation]:
         used = frozenset([*built.native.read_variables(), *built.native.updated_variables()])
-        handle, count = _Compiled(built.native, built.held_arrays, used), len(built.native)
+        named = {name: NamedSource.of(it) for name, it in named_sources(built).items()}
+        handle, count = _Compiled(built.native, built.held_arrays, used, named), len(built.native)
         with self._turn():
             unused = self._declare(self._open, handle)
         text = f"{count} operations, run one by one in this process"
@@ -329,14 +346,16 @@ class SerialSession(Session):
         for name in (name for name in arrays if name not in handle.held_arrays):
             is_lacking = "Checkpoint" in sources[name] and arrays[name] is None
             self._copied[name] = None if is_lacking else provenance_of(sources[name])
+            if name in handle.named:
+                self._named[name, self._copied[name]] = handle.named[name]
         return [*cold, *(name for name in unused if name not in self._copied)]
 
     def _release(self, handle: _Compiled) -> None:
         pass
 
-    def _run(self, handle: _Compiled, key: str, feeds: _core.Feeds, unless: list[str]) -> Committed:
+    def _run(self, handle: _Compiled, key: str, feeds: _core.Feeds, terms: Terms) -> Committed:
         if handle.step.loops():
-            return wait_or_cancel(self._submit(handle, key, feeds, unless, lambda committed: committed), None)
+            return wait_or_cancel(self._submit(handle, key, feeds, terms, lambda committed: committed), None)
         self._catch_up()
         return self._commit(handle, key, feeds, None)
 
@@ -393,12 +412,12 @@ class SerialSession(Session):
         handle: _Compiled,
         key: str,
         feeds: _core.Feeds,
-        unless: list[str],
+        terms: Terms,
         finish: Callable[[Committed], T],
     ) -> Future[T]:
         if not self._background and not handle.step.loops():
             try:
-                return _resolved(finish(self._run(handle, key, feeds, unless)))
+                return _resolved(finish(self._run(handle, key, feeds, terms)))
             except Error as error:
                 return failed(error)
         self._check_may_change()
@@ -437,7 +456,7 @@ class SerialSession(Session):
             grown.declare(build_step(list(graph.variables.values())).native.with_values(dict(arrays)))
             self._copied = dict.fromkeys(arrays) | self._copied
             ids = self._identified()
-            self._drops += [_Drop(name, ids[name], self._head()) for name in arrays if name in self._used]
+            self._drops += [_Drop(it, ids[it], self._head(), True) for it in arrays if it in self._used]
             self._ids = {name: number for name, number in ids.items() if name not in arrays}
             self._interpreter, self._used, self._removals = (
                 grown,

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import functools
 import json
@@ -12,6 +13,7 @@ import numpy as np
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tables import KEYS
 from stepwise._session.built import BuiltStep
+from stepwise._session.records import NamedSource
 from stepwise.errors import CheckpointError, Denied, Error, InvalidRequest
 
 if TYPE_CHECKING:
@@ -40,6 +42,63 @@ class Begun:
         if saved["workspace"] == self._workspace:
             return saved["checkpoint"]
         return self._meant.get((saved["workspace"], saved["checkpoint"]), saved["checkpoint"])
+
+
+def named_sources(built: BuiltStep) -> dict[str, dict[str, Any]]:
+    """The checkpoints and files that a step's variables were declared with, which their state follows."""
+    if built.graph is None:
+        return {}
+    starts = built.graph._warm_starts
+    sources = {name: starts.source_of(name) for name, _, _ in built.native.imports() if name in starts}
+    return {name: it for name, it in sources.items() if "Upload" not in it}
+
+
+def refuse_changed(session: Session, built: BuiltStep) -> None:
+    """Refuses a warm start that would be ignored, because its variable has begun from another source.
+
+    A source is the same if the program calls it the same, whatever has become of it since, so that a job can
+    be run again. Under another name it is the same only if that stands for the very checkpoint.
+    """
+    if built.graph is None or not (sources := named_sources(built)):
+        return
+    starts, held = built.graph._warm_starts, {it.name: it for it in session._catalog() if it.provenance}
+    may_be_fork = functools.cache(session._may_be_fork)
+
+    @functools.cache
+    def id_of(*address: Any) -> str | None:
+        with contextlib.suppress(CheckpointError, Denied, InvalidRequest):
+            return session._contents(*address)[0].id
+        return None
+
+    def is_same(info: VariableInfo, source: dict[str, Any]) -> bool:
+        saved, named, began = source.get("Checkpoint", {}), NamedSource.of(source), info.provenance
+        assert began is not None, "it began warm"
+        if info._named_source is None:
+            # A fork has the variables of its source's program, and an earlier release recorded no names.
+            return began.workspace == saved.get("workspace") or may_be_fork()
+        if (began.workspace, info._named_source.name) != (saved.get("workspace"), named.name):
+            return False
+        if named == info._named_source or not saved:
+            return named == info._named_source
+        return began.version in (named.location, id_of(began.workspace, named.location, saved["owner"]))
+
+    changed = [it for it in sources if it in held and not is_same(held[it], sources[it])]
+    if changed := [it for it in changed if not starts.goes_on(it, session.workspace)]:
+        first = held[changed[0]]
+        raise graph_error(
+            "compile",
+            f"the warm start of {changed!r:.400} cannot be made: the workspace has them already, and "
+            f"{first.name!r} began from another source, {_source_of(first)}. Use another workspace or "
+            "session.drop(name); or to go on from their present values, remove the warm start",
+        )
+
+
+def _source_of(info: VariableInfo) -> str:
+    began, named = info.provenance, info._named_source
+    assert began is not None, "it began warm"
+    file = f"the file {named.location!r}" if named else "a file"
+    place = file if began.workspace is None else f"the checkpoint {began.version!r} of {began.workspace!r}"
+    return f"{named.name!r} in {place}" if named else place
 
 
 def pinned(session: Session, built: BuiltStep) -> BuiltStep:

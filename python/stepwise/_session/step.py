@@ -20,7 +20,7 @@ from stepwise._graph.update import flatten_effects
 from stepwise._session import budgets, claims, evaluations, kinds, running, sources
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
-from stepwise._session.records import Explanation, Form, Result
+from stepwise._session.records import Explanation, Form, Result, StepKind, Terms
 from stepwise.data import origins
 from stepwise.errors import (
     Error,
@@ -85,6 +85,7 @@ class Variant:
         self._moved = [data.name for data in datasets if data.position.name in self.updated]
         for data in datasets:
             data._note_step(built)
+        sources.refuse_changed(session, built)
         pinned = sources.pinned(session, built)
         sources.refuse_renamed(session, pinned)
         kinds.refuse_other_kinds(session, pinned)
@@ -153,6 +154,9 @@ class CompiledStep:
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
         self._row_state_seen = 0
         self._kind = self._kind_of_key()
+        self._evaluates = self._kind.startswith(evaluations.EVALUATION)
+        self._declared: StepKind = "Other"
+        """A dataset sets this for the steps that move it."""
         self._lookalikes = self._possible_lookalikes()
         self._lookalikes_as_of = session._notes.acknowledged, session._notes.passes_recorded
         with after_making_variables():
@@ -180,8 +184,8 @@ class CompiledStep:
         if timeout is not None:
             result = wait_or_cancel(self._submit(work, key), timeout)
         else:
-            finish, unless = self._finisher(work, key), work.variant.unless(self.session)
-            result = finish(self.session._run(work.variant.handle, key, work.feeds, unless))
+            finish, terms = self._finisher(work, key), self._terms(work, key)
+            result = finish(self.session._run(work.variant.handle, key, work.feeds, terms))
         if work.variant.updated:
             budgets.note_change("one of the call's steps has committed")
         return result
@@ -291,6 +295,13 @@ class CompiledStep:
     def _key(self, given: str | None) -> str:
         """The key for one of the program's steps, unless a loop that is running rules the step out."""
         key = self.session._key(given, self._kind)
+        if given is not None and self._declared == "Other" and evaluations.misleads(key, self._kind):
+            raise InvalidRequest(
+                f"the key {key!r} has the form of those that are made up for other steps than this, by which "
+                "a loop would misjudge its loss. Give it another"
+            )
+        if self.session._notes.untrained:
+            self.session._notes.check_trained(self._plain.built.native.read_variables())
         running.check_not_handed_on(self.session, self._plain.updated, key)
         if (loop := running.loop_of(self.session)) is not None:
             loop.check_call()
@@ -404,10 +415,13 @@ class CompiledStep:
             raise Unavailable(f"the step could not be compiled for these feeds: {error}") from error
 
     def _submit(self, work: Work, key: str) -> Future[Result]:
-        variant, session = work.variant, self.session
-        return session._submit(
-            variant.handle, key, work.feeds, variant.unless(session), self._finisher(work, key)
-        )
+        terms = self._terms(work, key)
+        return self.session._submit(work.variant.handle, key, work.feeds, terms, self._finisher(work, key))
+
+    def _terms(self, work: Work, key: str) -> Terms:
+        """Under a key of the program's own, no later loop could tell an evaluation from any other step."""
+        is_evaluation = self._evaluates and evaluations.kind_in(key) == self._kind
+        return Terms(work.variant.unless(self.session), "Evaluation" if is_evaluation else self._declared)
 
     def _finisher(self, work: Work, key: str) -> Callable[[Committed], Result]:
         start, notes, variant = time.perf_counter(), self.session._notes, work.variant

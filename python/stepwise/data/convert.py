@@ -10,6 +10,8 @@ import argparse
 import collections
 import csv
 import dataclasses
+import decimal
+import itertools
 import lzma
 import re
 import sys
@@ -73,11 +75,7 @@ class Tally:
                 self.counts[form] += len(found)
                 self.first.setdefault(form, (source, found[0].as_py()))
                 if form == "float":
-                    is_huge = pc.and_(
-                        pc.is_inf(self.cast(found, pa.float64())), pc.match_substring_regex(found, r"\d")
-                    )
-                    for value in found.filter(is_huge)[:1]:
-                        self.first.setdefault("huge", (source, value.as_py()))
+                    self._note_sizes(source, found)
                 if form in ("integer", "long"):
                     numbers = found.cast(pa.int64() if form == "integer" else pa.decimal128(20, 0))
                     least, most = pc.min_max(numbers).values()
@@ -85,6 +83,17 @@ class Tally:
                         min(self.least, int(least.as_py())),
                         max(self.most, int(most.as_py())),
                     )
+
+    def _note_sizes(self, source: Source, values: pa.Array) -> None:
+        """Finds the floats that are too large, and the whole numbers that a float would change."""
+        values = values.filter(pc.match_substring_regex(values, r"\d"))
+        sizes = pc.abs(self.cast(values, pa.float64()))
+        for value in values.filter(pc.is_inf(sizes))[:1]:
+            self.first.setdefault("huge", (source, value.as_py()))
+        if "rounded" not in self.first:
+            large = values.filter(pc.and_(pc.greater_equal(sizes, 2.0**53), pc.is_finite(sizes)))
+            for value in itertools.islice(filter(_loses_digits, large.to_pylist()), 1):
+                self.first["rounded"] = source, value
 
     def settle(self) -> pa.DataType:
         forms, counts = set(self.counts), self.counts
@@ -115,6 +124,10 @@ class Tally:
             raise self._unclear("huge", "is too large for a float")
         if max(self.most, -self.least) >= 2**53:
             raise self._unclear("long", "is among floats, which cannot hold all its digits")
+        if "rounded" in self.first:
+            raise self._unclear(
+                "rounded", "has more digits than a float holds. If it is an id, write it as an integer"
+            )
         if "float" not in forms and self.first["grouped"][0].delimiter == ";" and not self.options.decimal:
             raise self._unclear(
                 "grouped", "may be in thousands. If that is a decimal point, pass --decimal ."
@@ -136,6 +149,16 @@ class Tally:
             return pc.if_else(is_null, None, values)
         bare = self.bare(values)
         return (pc.replace_substring(bare, ",", ".") if self.options.decimal == "," else bare).cast(wanted)
+
+
+def _loses_digits(text: str) -> bool:
+    """Whether a number of 2^53 or more is other than any that a program writes for its nearest float."""
+    number = decimal.Decimal(text.replace(",", "."))
+    nearest, has_exponent = float(number), "e" in text.lower()
+    if number == nearest or (has_exponent and number == decimal.Decimal(repr(nearest))):
+        return False
+    # Digits that stop short of the units, as in 1.2345678901234567e+30, name no one id.
+    return int(number.as_tuple().exponent) <= 0
 
 
 def convert(paths: Sequence[Path], output: Path, options: argparse.Namespace, pool: Executor) -> list[str]:

@@ -21,6 +21,7 @@ from stepwise._graph.variable import Variable
 from stepwise._ops.base import pure, spec
 from stepwise._ops.elementwise import where
 from stepwise._session import claims
+from stepwise._session.records import Terms
 from stepwise.data import heritage, passes
 from stepwise.data.columns import Bag, Column
 from stepwise.data.ledger import hash_of
@@ -177,7 +178,7 @@ class Dataset:
             try:
                 return self._move(session, 0, f"{session.run}/")
             except (InvalidRequest, KeyConflict):
-                last = claims.last_in(session.history(), session.run, self.name)
+                last = claims.last_in(session._outline().ends, session.run, self.name)
                 if last.step <= session._notes.claims.get(self.name, claims.Claim()).step:
                     raise
                 session._notes.claims[self.name] = last
@@ -216,9 +217,8 @@ class Dataset:
         update = self._outside_blocks(lambda: self.position.add(self._graph.constant(token, "int64") * 0))
         variant, feeds = session.compile(updates=update)._prepare({})
         key = claims.key_of(session.run, self.name, number)
-        known[self.name] = claims.Claim(
-            session._run(variant.handle, key, feeds, variant.unless(session))[0], number
-        )
+        terms = Terms(variant.unless(session), "Claim")
+        known[self.name] = claims.Claim(session._run(variant.handle, key, feeds, terms)[0], number)
 
     def _moved_from(self, key: str) -> tuple[int, bool] | None:
         """If a key is that of a `_move`, the position that it found, and whether that was in this order."""
@@ -303,7 +303,9 @@ class Dataset:
                 )
             )
         try:
-            session.compile(updates=updates).run(key=key)
+            step = session.compile(updates=updates)
+            step._declared = "Other" if plan.position is None else "Restart"
+            step.run(key=key)
         except StepFailed as error:
             if error.operation != "check":
                 raise

@@ -53,8 +53,8 @@ def parquet(
         order: With `"time"` the replicas go through the files together, in order of name, with `day=9`
             before `day=10`. A seed then shuffles only inside each window.
         only_new: Reads only the files that the workspace has not finished under this `name`.
-        files_expire: Tells `only_new` that old files are deleted or left out, and never merged into others.
-            Otherwise it refuses new files when a known one has gone, since they may hold its rows.
+        files_expire: Says that old files are deleted or left out, and never merged into others. Otherwise,
+            when a known file has gone, new ones are searched for its rows; and `only_new` refuses them.
         compare_times: Whether a step fails on a file whose time of modification has changed. Turn it off if
             each machine has its own copy. Sizes and footers are always compared.
         compare_data: A large file that has an earlier one's footer and another time or ETag may hold other

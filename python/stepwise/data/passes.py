@@ -7,13 +7,13 @@ from __future__ import annotations
 
 import collections
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Container
 from typing import NamedTuple
 
 import numpy as np
 
 from stepwise.data.heritage import Heritage
-from stepwise.data.ledger import OLD_SAMPLES, Entry, Ledger, Status, hash_of, kind_in, match
+from stepwise.data.ledger import LOCATION, OLD_SAMPLES, Entry, Ledger, Status, hash_of, kind_in, match
 from stepwise.data.samples import Sampler
 from stepwise.data.state import Pass, State
 from stepwise.data.survey import File, Survey, is_mendable, mismatch
@@ -250,15 +250,52 @@ class _Past:
                 "also read a column that has the day"
             )
 
+    def refuse_merged(self) -> None:
+        """Refuses new files that hold rows of known ones which have left the place where they were read."""
+        if self.ledger is None or self._wanted.files_expire or not self._missing:
+            return
+        survey, columns = self._wanted.survey, self._sampled_columns()
+        gone, paths = set(self._gone), {it.path for it in self.entries}
+        is_same_place = self.ledger.meanings.get(LOCATION) == hash_of(survey.folder) and bool(survey.present)
+        present = set(map(hash_of, survey.present)) if is_same_place else set()
+        for at in self._missing:
+            # It has been written over; or its folder has gone with it, now or before an earlier pass.
+            entry = self.known[at]
+            if entry.path in paths or (is_same_place and present.isdisjoint((entry.path, entry.folder))):
+                gone.add(at)
+        known = [
+            it.sample
+            for it in self._sampled([self.known[at] for at in sorted(gone)], columns, ())
+            if it.sample[1:]
+        ]
+        if (
+            known
+            and (new := self.new())
+            and (at := self._wanted.sampler.find_holder(columns, new, known)) is not None
+        ):
+            raise Refusal(
+                f"has new files such as {self.files[at].name} with rows of a file that has been read and is "
+                "gone, as after a compaction. To read them all, call its restart(session); or to pass over "
+                "some, use only_new=True. If each night's files may repeat rows, pass files_expire=True"
+            )
+
     def with_samples(self, ledger: Ledger) -> Ledger:
-        """The ledger with a sample of each wanted file in it."""
-        columns = self._sampled_columns()
-        return ledger._replace(entries=self._sampled(ledger.entries, columns), sampled_columns=columns)
+        """The ledger with a sample of each wanted file in it, or without `only_new` of a few."""
+        wanted, columns, files = self._wanted, self._sampled_columns(), None
+        if not wanted.only_new:
+            if wanted.files_expire:
+                return ledger
+            files = set(wanted.sampler.choose_files())
+            ledger = ledger._replace(meanings=ledger.meanings | {LOCATION: hash_of(wanted.survey.folder)})
+        return ledger._replace(entries=self._sampled(ledger.entries, columns, files), sampled_columns=columns)
 
     def _sampled_columns(self) -> tuple[int, ...]:
         return self._wanted.sampler.choose_columns(self.ledger.sampled_columns if self.ledger else ())
 
-    def _sampled(self, entries: list[Entry], columns: tuple[int, ...]) -> list[Entry]:
+    def _sampled(
+        self, entries: list[Entry], columns: tuple[int, ...], files: Container[int] | None = None
+    ) -> list[Entry]:
+        """With samples of these columns. Any entry that lacks one gets it, if it is among the `files`."""
         is_alike = self.ledger is not None and columns == self.ledger.sampled_columns
         entries = [it if is_alike else it._replace(sample=()) for it in entries]
         wanted = {entry[:3]: at for at, entry in enumerate(self.entries)}
@@ -266,7 +303,10 @@ class _Past:
         lacking = {
             index: wanted[it[:3]]
             for index, it in enumerate(entries)
-            if it.rows and not it.sample[1:] and it[:3] in wanted
+            if it.rows
+            and not it.sample[1:]
+            and it[:3] in wanted
+            and (files is None or wanted[it[:3]] in files)
         }
         samples = self._wanted.sampler.sample(columns, list(lacking.values()))
         for index, sample in zip(lacking, samples, strict=True):
@@ -477,6 +517,8 @@ def next_pass(
         if past.ledger is None:
             return None
         ledger = past.ledger._replace(meanings=past.meanings())
+        # The variables are made without samples, since a graph cannot know that a loop will train on them.
+        ledger = ledger if position else past.with_samples(ledger)
         return None if ledger == past.ledger else Plan(None, last, ledger)
     if past.ledger is None and position and not is_vouched:
         if not is_same_order:
@@ -495,7 +537,10 @@ def next_pass(
             "read them all again, call its restart(session) first"
         )
     notice = f"has new files, and begins at their first batch. The files before were left at batch {position}"
-    return past.whole(0, f"{notice} of {last.steps}" if 0 < position < last.steps else "")
+    if not is_vouched:
+        past.refuse_merged()
+    plan = past.whole(0, f"{notice} of {last.steps}" if 0 < position < last.steps else "")
+    return plan._replace(ledger=past.with_samples(plan.ledger))
 
 
 def _new_files(wanted: Wanted, past: _Past, is_vouched: bool) -> Plan:

@@ -1,4 +1,4 @@
-"""Samples of files' rows, by which `only_new` recognizes rows that have been repacked into other files."""
+"""Samples of files' rows, by which a dataset recognizes rows that have been repacked into other files."""
 
 from __future__ import annotations
 
@@ -13,6 +13,10 @@ from stepwise.errors import StepFailed, Unavailable
 
 _TELLING_BYTES = 3
 """A column that takes this many bytes a row, compressed, is taken to tell most rows apart."""
+_FEWEST_FILES, _MOST_FILES = 8, 256
+"""How many files of a pass are sampled, where not all are."""
+_SAMPLED_BYTES = 256 << 20
+"""Between those counts, as many are sampled as take this much. To sample a file may read the whole of it."""
 
 
 class Sampler:
@@ -34,6 +38,20 @@ class Sampler:
         sizes = self._bytes
         return tuple(sorted(sizes, key=lambda it: (sizes[it] < telling, abs(sizes[it] - telling))))
 
+    def choose_files(self) -> list[int]:
+        """The positions of a few files, from the first to the last, that stand for all."""
+        filled = [at for at, it in enumerate(self._survey.files) if it.rows]
+        count = min(max(_SAMPLED_BYTES // max(sum(self._bytes.values()), 1), _FEWEST_FILES), _MOST_FILES)
+        return sorted({filled[at * (len(filled) - 1) // (count - 1)] for at in range(count)})
+
+    def find_holder(
+        self, columns: tuple[int, ...], files: Sequence[int], known: Sequence[Sample]
+    ) -> int | None:
+        """One of these files that holds the rows of a known sample. They may repeat each other."""
+        if (key := (None, columns, *files, *known)) not in self._copies:
+            self._copies[key] = self._search(columns, files, [*[(0,)] * len(files), *known])[1]
+        return None if (copy := self._copies[key]) is None else files[copy[0]]
+
     def sample(self, columns: tuple[int, ...], files: Sequence[int]) -> list[Sample]:
         """The samples of the files at these positions. Only those that have been searched have their sums."""
         if unread := [at for at in files if (columns, at) not in self._samples]:
@@ -48,14 +66,17 @@ class Sampler:
         """The index of one of these files, and that of another or of a later sample whose rows it holds."""
         if (key := (columns, *files, *known)) not in self._copies:
             own = self.sample(columns, files)
-            samples = [(it[0] % 2**64, [word % 2**64 for word in it[1:]]) for it in (*own, *known)]
-            with _as_a_step_would():
-                sums, self._copies[key] = self._survey.reader.find_copy(
-                    *self._request(columns, files), samples
-                )
+            sums, self._copies[key] = self._search(columns, files, [*own, *known])
             for at, total, sample in zip(files, _signed(sums), own, strict=True):
                 self._samples[columns, at] = (total, *sample[1:])
         return self._copies[key]
+
+    def _search(
+        self, columns: tuple[int, ...], files: Sequence[int], samples: Sequence[Sample]
+    ) -> tuple[list[int], Sequence[int] | None]:
+        unsigned = [(it[0] % 2**64, [word % 2**64 for word in it[1:]]) for it in samples]
+        with _as_a_step_would():
+            return self._survey.reader.find_copy(*self._request(columns, files), unsigned)
 
     def _request(self, columns: Sequence[int], files: Sequence[int]) -> tuple[str, list[str], str]:
         names = [self._survey.files[at].name for at in files]

@@ -13,7 +13,7 @@ use std::time::Duration;
 pub use socket::sockets;
 use stepwise_graph::Step;
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SnapshotId};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SnapshotId, Terms};
 use stepwise_protocol::parcel::DepotRequest;
 use stepwise_tensor::Tensor;
 use stepwise_transport::Security;
@@ -200,20 +200,20 @@ impl Client {
         feeds: Vec<Tensor>,
         then: impl FnOnce(CallId, Outcome) + Send + 'static,
     ) -> CallId {
-        self.submit_unless(step, key, feeds, Vec::new(), then)
+        self.submit_on(step, key, feeds, Terms::default(), then)
     }
 
-    /// See [`Session::submit_unless`].
-    pub fn submit_unless(
+    /// See [`Session::submit_on`].
+    pub fn submit_on(
         &self,
         step: CompiledId,
         key: String,
         feeds: Vec<Tensor>,
-        unless: Vec<String>,
+        terms: Terms,
         then: impl FnOnce(CallId, Outcome) + Send + 'static,
     ) -> CallId {
         self.begin(Box::new(then), |session, now| {
-            let call = session.submit_unless(now, step, key, feeds, unless);
+            let call = session.submit_on(now, step, key, feeds, terms);
             (call, call)
         })
     }

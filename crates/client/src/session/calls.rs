@@ -6,6 +6,7 @@ use std::time::Duration;
 use stepwise_graph::{FedIds, Step};
 use stepwise_protocol::client::{
     AbsentRows, ArrivingSteps, CallId, CompiledId, Consequence, Error, Reply, Request, SnapshotId, Submit,
+    Terms,
 };
 use stepwise_protocol::deadline::{CallKind, Waiter};
 use stepwise_protocol::limits::Limit;
@@ -309,12 +310,22 @@ impl Calls {
         compiled: CompiledId,
         key: String,
         feeds: Vec<Tensor>,
-        unless: Vec<String>,
+        Terms { unless, kind }: Terms,
     ) -> CallId {
         // A step that is doomed still goes to the leader, since its key may have committed.
         let streak_error = self.streak.broken_by.clone().map(|(_, error)| error);
         let (streak, doomed) = (self.streak.number, streak_error.is_some());
-        let mut step = Submit { compiled, key, feeds, outline: None, streak, resent: false, doomed, unless };
+        let mut step = Submit {
+            compiled,
+            key,
+            feeds,
+            outline: None,
+            streak,
+            resent: false,
+            doomed,
+            unless,
+            kind: Some(kind),
+        };
         let mut absent_feeds = Vec::new();
         if let Some((items, contents)) = parcel::split(&step.feeds, self.inline_bytes)
             && let Some(compiled) = self.compiled.get_mut(&compiled)

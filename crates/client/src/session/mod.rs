@@ -28,7 +28,7 @@ use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_protocol::client::{
     CallId, CompiledId, Error, FIRST_UNASKED_PING, NEWS, Open, PING, Progress, Reply, Request, SnapshotId,
-    Work, WorkspaceIdentity,
+    Terms, Work, WorkspaceIdentity,
 };
 use stepwise_protocol::deadline::{Cause, Scope};
 use stepwise_protocol::timing::{PING_AFTER, PROMPT};
@@ -143,19 +143,19 @@ impl Session {
 
     /// Runs a step, after all those submitted before it. Callers should wait for [`Self::has_room`].
     pub fn submit(&mut self, now: Duration, step: CompiledId, key: String, feeds: Vec<Tensor>) -> CallId {
-        self.submit_unless(now, step, key, feeds, Vec::new())
+        self.submit_on(now, step, key, feeds, Terms::default())
     }
 
-    /// Like [`Self::submit`], with the keys that [rule the step out](stepwise_protocol::client::Submit::unless).
-    pub fn submit_unless(
+    /// Like [`Self::submit`], on these terms.
+    pub fn submit_on(
         &mut self,
         now: Duration,
         step: CompiledId,
         key: String,
         feeds: Vec<Tensor>,
-        unless: Vec<String>,
+        terms: Terms,
     ) -> CallId {
-        self.begin(now, |calls| calls.add_step(now, step, key, feeds, unless))
+        self.begin(now, |calls| calls.add_step(now, step, key, feeds, terms))
     }
 
     /// Begins a call of the user's that has several stages. They share one patience.

@@ -455,6 +455,7 @@ fn describe(cx: &Context, workspace: WorkspaceId, id: VariableId) -> VariableInf
         standbys,
         role: Some(*role),
         provenance: entry.declaration.provenance.clone(),
+        named_source: entry.declaration.named_source.clone(),
         replaces_saved: !metadata.is_saved(id)
             && metadata.base().is_some_and(|it| it.variable(name).is_some()),
     }

@@ -194,7 +194,8 @@ impl Steps {
         compiled: Option<Arc<Compiled>>,
     ) -> Result<SubmittedStep, Error> {
         self.check_run_of(cx, id)?;
-        let (session, Submit { key, feeds, outline, streak, unless, .. }) = (&self.sessions[&id], submit);
+        let (session, Submit { key, feeds, outline, streak, unless, kind, .. }) =
+            (&self.sessions[&id], submit);
         let run = cx.metadata(self.id).run_id(&session.run);
         let Some(compiled) = compiled else {
             // Its client would give the reason for which it could not be compiled again, and so say "not applied".
@@ -225,6 +226,7 @@ impl Steps {
         Ok(SubmittedStep {
             key,
             unless: unless.iter().map(|key| KeyHash::new(run, key)).collect(),
+            kind,
             compiled,
             planned,
             rows,

@@ -214,6 +214,7 @@ impl Steps {
                 subsets,
                 kept,
                 owned,
+                kind: step.kind.filter(|_| cx.ledger.log_version() >= 13),
             }),
         );
         let number = reserved_number.unwrap_or(cx.metadata(self.id).committed);

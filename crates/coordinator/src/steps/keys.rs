@@ -81,12 +81,13 @@ impl Keys {
     pub fn reindex(&mut self, state: &WorkspaceState) {
         self.is_indexed = true;
         self.record_bytes = 0;
-        let entry = |packed::Series { stem, first_number, first_step, last_step, keys, key_bytes }| {
-            let followers = u64::from(keys) - 1;
-            self.record_bytes += ENTRY_BYTES + RECORD_COPIES * u64::from(key_bytes) + followers;
-            let series = Series { last_number: first_number + followers, first_step, last_step };
-            (KeyHash { stem, number: first_number }, series)
-        };
+        let entry =
+            |packed::Series { stem, first_number, first_step, last_step, keys, key_bytes, .. }| {
+                let followers = u64::from(keys) - 1;
+                self.record_bytes += ENTRY_BYTES + RECORD_COPIES * u64::from(key_bytes) + followers;
+                let series = Series { last_number: first_number + followers, first_step, last_step };
+                (KeyHash { stem, number: first_number }, series)
+            };
         self.committed = state.series().map(entry).collect();
         // Steps that were undone stay in the history.
         let whole_history = RECORD_COPIES * state.history.irregular_bytes() as u64;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stepwise_ledger::history;
 use stepwise_program::TaskId;
-use stepwise_protocol::client::{Request, SessionId};
+use stepwise_protocol::client::{Request, SessionId, StepKind};
 use stepwise_protocol::parcel::Purpose;
 
 use super::barrier_room::BarrierPermit;
@@ -55,6 +55,7 @@ pub struct SubmittedStep {
     pub key: KeyHash,
     /// The keys that rule it out.
     pub unless: Vec<KeyHash>,
+    pub kind: Option<StepKind>,
     /// Kept until it commits, in case it has to be launched again.
     pub feeds: Feeds,
     /// The last parcel that its client has been asked to fill with them.

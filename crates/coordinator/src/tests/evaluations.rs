@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
+use stepwise_protocol::client::{CompiledId, Error, Reply, Request, StepKind, Submit};
 use stepwise_protocol::lost_steps::Doubt;
 use stepwise_tensor::Tensor;
 
@@ -147,4 +147,27 @@ fn evaluations_go_on_without_the_store() {
     let (mut world, mut client) = evaluated();
     world.store_is_hung = true;
     assert_eq!(time_to_run(&mut world, &mut client, "t-evaluation-1"), Duration::ZERO);
+}
+
+#[test]
+fn a_step_is_what_its_client_declares_whatever_its_key() {
+    let cases = [
+        ("post-evaluation-1", StepKind::Other, false),
+        ("run/claim-1", StepKind::Other, false),
+        ("held out", StepKind::Evaluation, true),
+    ];
+    for (key, kind, may_be_hidden) in cases {
+        let (world, mut client) = evaluated();
+        let declared = step_of_kind(key, kind, client.streak);
+        assert_eq!(
+            is_hidden(world, |world| _ = world.call(&mut client, declared).unwrap()),
+            may_be_hidden,
+            "{key}"
+        );
+    }
+}
+
+pub(super) fn step_of_kind(key: &str, kind: StepKind, streak: u64) -> Request {
+    let Request::Submit(submit) = step(key, 1, streak) else { unreachable!() };
+    Request::Submit(Submit { kind: Some(kind), ..submit })
 }

@@ -62,6 +62,7 @@ pub(super) fn set_first_row(world: &mut World, client: &mut Client, key: &str) -
         resent: false,
         doomed: false,
         unless: Vec::new(),
+        kind: None,
         compiled: CompiledId(0),
         key: key.into(),
         feeds: vec![Tensor::zeros(DType::I64, &[1]).unwrap()],

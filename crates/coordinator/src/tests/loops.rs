@@ -38,6 +38,18 @@ fn loss_hides_write(world: &mut World) -> bool {
 }
 
 #[test]
+fn a_write_counts_by_its_declared_kind() {
+    use stepwise_protocol::client::StepKind::{Evaluation, Other, Restart};
+    let made_up = "0123456789-evaluation-0123456789ab-1";
+    for (key, kind, counts) in [(made_up, Other, true), ("a", Evaluation, false), ("b", Restart, false)] {
+        let (mut world, _, mut writer) = looping();
+        let write = super::evaluations::step_of_kind(key, kind, writer.streak);
+        world.call(&mut writer, write).unwrap();
+        assert_eq!(lost_log_hides_write(&mut world), counts, "{key}");
+    }
+}
+
+#[test]
 fn only_an_unsaved_write_that_no_loop_would_repeat_counts() {
     let keys = [
         ("bonus", true),

@@ -251,6 +251,7 @@ fn feeds_that_would_leave_no_room_for_their_launch_are_refused() {
         resent: false,
         doomed: false,
         unless: vec![],
+        kind: None,
     };
     let call = world.send(&mut client, Request::Submit(submit));
     assert!(world.take_launches().is_empty());

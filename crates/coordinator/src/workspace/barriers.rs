@@ -148,14 +148,17 @@ impl Workspace {
         self.steps.check_run_of(cx, session)?;
         let state = cx.state(self.id);
         Ok(Some(match request {
-            // Rule: the history lists no reader that a lost log would take out of it again.
-            Request::History(after) if state.has_unpublished_reader() => {
-                Probe::HistoryAwaitedManifest.hit();
+            Request::History(after) => {
                 let page = Reply::History(self.history_page(cx, after));
-                self.durability.reply_when_published(cx, caller, page);
-                return Ok(None);
+                return self.tell_history(cx, caller, page);
             }
-            Request::History(after) => Reply::History(self.history_page(cx, after)),
+            Request::Outline { after, head } => {
+                let page = state.outline(after, head);
+                let bytes: usize = page.series.iter().map(|it| STEP_BYTES + it.stem.len()).sum();
+                cx.charge_work(self.id, bytes / BYTES_A_UNIT_OF_WORK);
+                return self.tell_history(cx, caller, Reply::Outline(page));
+            }
+            Request::LossesSince(generation) => Reply::Losses(self.steps.losses_for(cx, session, generation)),
             Request::Losses => Reply::Losses(self.steps.losses_for(cx, session, Generation(0))),
             Request::Checkpoints => {
                 self.durability.list_checkpoints(cx, caller);
@@ -240,6 +243,16 @@ impl Workspace {
             }
             _ => unreachable!("no other request is queued as a barrier"),
         }))
+    }
+
+    /// Rule: the history lists no reader that a lost log would take out of it again.
+    fn tell_history(&mut self, cx: &mut Context, caller: Caller, page: Reply) -> Outcome {
+        if !cx.state(self.id).has_unpublished_reader() {
+            return Ok(Some(page));
+        }
+        Probe::HistoryAwaitedManifest.hit();
+        self.durability.reply_when_published(cx, caller, page);
+        Ok(None)
     }
 
     fn history_page(&self, cx: &mut Context, after: StepNumber) -> Vec<(StepNumber, String)> {
@@ -503,6 +516,7 @@ fn replacements(
             true => Provenance::Graph,
             false => old.declaration.provenance.clone(),
         };
+        declaration.named_source.clone_from(&old.declaration.named_source);
         Ok(([old_id, new_id], declaration, new.clone()))
     };
     pairs.iter().map(replacement).collect()
@@ -528,7 +542,12 @@ fn only_looks(request: &Request) -> bool {
 fn may_see_variables(request: &Request) -> bool {
     !matches!(
         request,
-        Request::History(_) | Request::Losses | Request::Checkpoints | Request::DropVariable(_)
+        Request::History(_)
+            | Request::Outline { .. }
+            | Request::Losses
+            | Request::LossesSince(_)
+            | Request::Checkpoints
+            | Request::DropVariable(_)
     )
 }
 

@@ -32,6 +32,9 @@ pub struct Import {
     /// Whether it is part of a fork, and so may be created only in a workspace that has nothing else.
     #[serde(default)]
     pub is_fork: bool,
+    /// What the graph called its checkpoint, if the client has put an id in place of that. It is empty for the last save.
+    #[serde(default)]
+    pub pinned_from: Option<String>,
 }
 
 /// Where an [`Import`]'s values are.
@@ -75,7 +78,7 @@ pub struct Part {
 impl Import {
     /// From a source that must be there, with the variable's shape.
     pub fn new(source: ImportSource, rest: Initializer) -> Self {
-        Self { source, rest, fit: Fit::Exact, is_optional: false, is_fork: false }
+        Self { source, rest, fit: Fit::Exact, is_optional: false, is_fork: false, pinned_from: None }
     }
 
     /// The parts, if it is an upload.
@@ -120,6 +123,7 @@ impl Import {
                 .into_iter()
                 .chain(checkpoint)
                 .chain(owner)
+                .chain(&self.pinned_from)
                 .all(|name| name.len() <= MAX_NAME_BYTES),
             ImportSource::File { path, tensor } => path.len().max(tensor.len()) <= MAX_PATH_BYTES,
             ImportSource::Upload(parts) => {

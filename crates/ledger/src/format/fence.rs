@@ -7,6 +7,9 @@ use super::{Flaw, USUAL_VERSION, VERSION, decode, encode_in};
 use crate::lineage::{Holder, Lineage, Tenure};
 use crate::manifest::{Serial, Token};
 
+/// The first version in which a fence may name several masters.
+const UPGRADED_VERSION: u32 = 8;
+
 /// Says who claimed a token. The first builds of this version wrote no lineage, and read no fence.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,12 +32,17 @@ struct StoredTenure {
 
 /// The object by which the leader at this address claims the last token of a lineage, or an earlier one on its way there.
 pub fn encode_fence(leader: &str, term: Term, lineage: &Lineage) -> Vec<u8> {
-    encode_fence_in(if leader.contains(',') { VERSION } else { USUAL_VERSION }, leader, term, lineage)
+    encode_fence_in(
+        if leader.contains(',') { UPGRADED_VERSION } else { USUAL_VERSION },
+        leader,
+        term,
+        lineage,
+    )
 }
 
 /// The same, once every master has been upgraded. Its version tells the commands on the store so.
 pub fn encode_upgraded_fence(leader: &str, term: Term, lineage: &Lineage) -> Vec<u8> {
-    encode_fence_in(VERSION, leader, term, lineage)
+    encode_fence_in(UPGRADED_VERSION, leader, term, lineage)
 }
 
 /// Whether the masters that wrote this fence know the marks of copies.

@@ -37,7 +37,7 @@ pub use self::index::{Indexes, encode_index};
 pub use self::workspace::{Decoded, Manifest, decode_manifest, encode_manifest, encode_manifest_with};
 
 /// The newest version of the stored format, which this build writes only where an object has what it adds.
-const VERSION: u32 = 8;
+const VERSION: u32 = 9;
 /// The version of every other object, so that masters of the release before can read it during an upgrade.
 const USUAL_VERSION: u32 = 7;
 /// The oldest version that it reads, which release 0.2 wrote.

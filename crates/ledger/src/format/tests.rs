@@ -108,6 +108,7 @@ fn declarations() -> Vec<Declaration> {
         variable: variable("large", DType::I64, Initializer::Value(Tensor::scalar(0i64))),
         first_value: Some(vec![part("first", 0..6)].into()),
         provenance: Default::default(),
+        named_source: None,
     };
     inline.into_iter().map(Declaration::new).chain([large]).collect()
 }
@@ -302,6 +303,18 @@ fn a_first_value_with_layers_is_read_from_a_manifest_and_from_an_index() {
 }
 
 #[test]
+fn a_manifest_is_in_version_9_if_it_names_the_source_of_a_warm_start() {
+    let mut metadata = metadata();
+    let entry = metadata.catalog.values_mut().find(|it| it.declaration.first_value.is_some()).unwrap();
+    let source =
+        stepwise_protocol::keeps::NamedSource { location: Some("monday".into()), name: "old".into() };
+    Arc::make_mut(&mut entry.declaration).named_source = Some(source);
+    let encoded = encode_manifest(&metadata, metadata.committed);
+    assert!(encoded.starts_with(b"stepwise manifest 9 "));
+    assert_golden_in(9, "manifest-with-named-source", encoded, decode_manifest, metadata);
+}
+
+#[test]
 fn what_version_3_wrote_is_still_read() {
     let read = |kind: &str, version: u32| std::fs::read(golden_path(kind, version)).unwrap();
     let mut expected = Metadata { drops: VariableDrops::default(), ..metadata() };
@@ -436,8 +449,8 @@ fn any_flipped_bit_or_lost_end_is_noticed() {
 
 #[test]
 fn another_version_or_kind_is_refused_by_name() {
-    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 7 ", " 9 ", 1);
-    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().to_string().contains("version 9"));
+    let newer = String::from_utf8(encode_tombstone("w")).unwrap().replacen(" 7 ", " 10 ", 1);
+    assert!(decode_tombstone(newer.as_bytes()).unwrap_err().to_string().contains("version 10"));
     assert!(decode_manifest(b"stepwise\x02...").unwrap_err().to_string().contains("older than version 3"));
     assert!(decode_manifest(&encode_tombstone("w")).unwrap_err().to_string().contains("tombstone"));
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_graph::{Constraint, Initializer, Origin, Role, TaskKind, Variable};
 use stepwise_program::{Homes, MachineId, TaskId};
 use stepwise_protocol::VariableId;
-use stepwise_protocol::keeps::Provenance;
+use stepwise_protocol::keeps::{NamedSource, Provenance};
 use stepwise_tensor::{DType, Tensor};
 
 use super::Flaw;
@@ -55,6 +55,9 @@ pub(super) struct StoredDeclaration {
     /// Where those came from. Since version 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     provenance: Option<StoredProvenance>,
+    /// The checkpoint or the path as the graph gave it, and the name there. Since version 9.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    named_source: Option<(Option<String>, String)>,
     /// The names of the tasks that it is confined to, if any.
     tasks: Vec<String>,
     task_kind: Option<StoredTaskKind>,
@@ -158,7 +161,10 @@ impl StoredVariable {
 }
 
 impl StoredDeclaration {
-    fn new(Declaration { variable, first_value, provenance }: &Declaration, indexes: &Indexes) -> Self {
+    fn new(
+        Declaration { variable, first_value, provenance, named_source }: &Declaration,
+        indexes: &Indexes,
+    ) -> Self {
         let first_value_index = first_value.as_ref().and_then(|parts| indexes.place_of(parts));
         let first_value = if first_value_index.is_some() { &None } else { first_value };
         let Variable {
@@ -200,6 +206,7 @@ impl StoredDeclaration {
                 }
                 Provenance::File(stamp) => Some(StoredProvenance::File(stamp)),
             },
+            named_source: named_source.clone().map(|NamedSource { location, name }| (location, name)),
             tasks: constraint.tasks.clone(),
             task_kind: constraint.kind.map(|kind| match kind {
                 TaskKind::Parameter => StoredTaskKind::Parameter,
@@ -213,6 +220,10 @@ impl StoredDeclaration {
                 Role::Sparse => Some(StoredRole::Sparse),
             },
         }
+    }
+
+    pub fn names_its_source(&self) -> bool {
+        self.named_source.is_some()
     }
 
     pub fn resolve(mut self, resolver: &mut Resolver) -> Result<Arc<Declaration>, Flaw> {
@@ -262,7 +273,8 @@ impl StoredDeclaration {
             Some(StoredProvenance::Checkpoint { workspace, id }) => Provenance::Checkpoint { workspace, id },
             Some(StoredProvenance::File(stamp)) => Provenance::File(stamp),
         };
-        Ok(Arc::new(Declaration { variable, first_value, provenance }))
+        let named_source = self.named_source.map(|(location, name)| NamedSource { location, name });
+        Ok(Arc::new(Declaration { variable, first_value, provenance, named_source }))
     }
 }
 

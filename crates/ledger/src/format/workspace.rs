@@ -11,7 +11,7 @@ use super::checkpoint::{LayerTable, StoredCheckpoint, StoredFork, StoredKeeps};
 use super::index::{Indexes, Resolver};
 use super::parts::StoredLayer;
 use super::variable::{Declarations, StoredDeclaration, StoredVariable};
-use super::{Flaw, USUAL_VERSION, VERSION, decode, decode_all, encode_in};
+use super::{Flaw, USUAL_VERSION, decode, decode_all, encode_in};
 use crate::catalog::Entry;
 use crate::history::RunId;
 use crate::loops::{Loop, Loops};
@@ -293,7 +293,12 @@ pub fn encode_manifest_with(metadata: &Metadata, reserved: StepNumber, indexes: 
     };
     let has_repair = metadata.checkpoints.iter().any(|it| it.inherited_digest.is_some());
     let has_reports = !metadata.loops.reported.is_empty();
-    encode_in(if has_repair || has_reports { VERSION } else { USUAL_VERSION }, "manifest", &stored)
+    let version = match stored.declarations.iter().any(StoredDeclaration::names_its_source) {
+        true => 9,
+        false if has_repair || has_reports => 8,
+        false => USUAL_VERSION,
+    };
+    encode_in(version, "manifest", &stored)
 }
 
 /// Every reserved step number counts as used, since a client may have seen it. Shards have no versions or standbys.

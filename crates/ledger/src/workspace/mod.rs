@@ -1,6 +1,7 @@
 //! One workspace in the ledger.
 
 mod edits;
+mod outline;
 mod outside_writes;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -13,13 +13,14 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use stepwise_protocol::StepNumber;
-use stepwise_protocol::client::{LoopState, SessionId};
+use stepwise_protocol::client::{LoopState, SessionId, StepKind};
 
 use super::WorkspaceState;
 use crate::change::Commit;
 use crate::history::{Request, RunId};
 use crate::loops::{Loop, LoopEdit};
 use crate::manifest::Serial;
+use crate::undeclared;
 
 /// The most unended loops that a workspace keeps track of. The oldest is forgotten beyond that.
 const MOST_LOOPS: usize = 64;
@@ -121,10 +122,11 @@ impl WorkspaceState {
                 (is_of_a_loop, it.idle_saves) = (true, 0);
             }
         }
+        let kind = || commit.kind.unwrap_or_else(|| undeclared::kind_beside_a_loop(&commit.request.key));
         if !commit.writes.is_empty()
             && !is_of_a_loop
             && self.records_outside_writes()
-            && !only_evaluates(&commit.request.key)
+            && !matches!(kind(), StepKind::Evaluation | StepKind::Restart)
         {
             self.note_outside_write(self.metadata.head, Some(commit.request.run));
         }
@@ -181,12 +183,4 @@ impl WorkspaceState {
         }
         self.metadata.loops.last_outside_write = last.max(step);
     }
-}
-
-/// Whether the Python package has made this key up for an evaluation, or for the restart of a dataset.
-fn only_evaluates(key: &str) -> bool {
-    let is_hex = |text: &str, digits| text.len() == digits && text.bytes().all(|it| it.is_ascii_hexdigit());
-    let label = key.rsplit_once("/restart-").and_then(|(_, rest)| rest.split_once('-'));
-    key.split_once("-evaluation-").is_some_and(|(token, _)| is_hex(token, 10))
-        || label.is_some_and(|(label, _)| is_hex(label, 12))
 }

@@ -25,3 +25,16 @@ pub struct BegunLoop {
     /// How many batches it will have run when it stops, if that is known.
     pub end: Option<u64>,
 }
+
+/// What a step is to a loop that finds it lost. A loop can do without all but the last kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StepKind {
+    /// It updates nothing but datasets' positions and metrics' counts.
+    Evaluation,
+    /// It moves a dataset.
+    Restart,
+    /// It keeps the run's other sessions from a dataset, and changes no value.
+    Claim,
+    /// Any other step.
+    Other,
+}

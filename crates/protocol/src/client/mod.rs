@@ -6,6 +6,7 @@
 mod error;
 mod loops;
 mod opening;
+mod outline;
 mod progress;
 mod reply;
 mod request;
@@ -13,6 +14,7 @@ mod request;
 pub use error::*;
 pub use loops::*;
 pub use opening::*;
+pub use outline::*;
 pub use progress::*;
 pub use reply::*;
 pub use request::*;

@@ -9,10 +9,11 @@ use stepwise_tensor::Tensor;
 use super::error::Error;
 use super::loops::BegunLoop;
 use super::opening::WorkspaceIdentity;
+use super::outline::Outline;
 use super::progress::Progress;
 use crate::call_ids::{CallId, SnapshotId};
 use crate::checkpoints::{Checkpoint, DamagedPart};
-use crate::keeps::{Beginning, CheckpointContents, Provenance};
+use crate::keeps::{Beginning, CheckpointContents, NamedSource, Provenance};
 use crate::lost_steps::Loss;
 use crate::parcel::{DepotAnswer, Item, Layout, Parcel, ParcelId};
 use crate::status::Status;
@@ -107,6 +108,8 @@ pub enum Reply {
     CommittedWithParcel(StepNumber, Vec<Item>, ParcelId),
     /// The rows asked for have this layout, and are in these parcels. Each comes with the first row of its shard, in ascending order.
     RowParcels(Layout, Vec<(usize, ParcelId)>),
+    /// Committed steps and their keys, by series.
+    Outline(Outline),
 }
 
 /// What the planner made of a step.
@@ -170,6 +173,9 @@ pub struct VariableInfo {
     /// What it is for, unless the leader is too old to say.
     #[serde(default)]
     pub role: Option<stepwise_graph::Role>,
+    /// How its graph named the source of its first value, if that is recorded.
+    #[serde(default)]
+    pub named_source: Option<NamedSource>,
 }
 
 /// Fills in the steps and the keys of any losses in the leader's answer.

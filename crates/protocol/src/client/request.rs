@@ -7,7 +7,7 @@ use stepwise_graph::Step;
 use stepwise_program::Placer;
 use stepwise_tensor::Tensor;
 
-use super::loops::{BegunLoop, LoopState};
+use super::loops::{BegunLoop, LoopState, StepKind};
 use super::opening::Open;
 use crate::allowance::{Allowance, Subject};
 use crate::call_ids::{CallId, CompiledId, SnapshotId};
@@ -161,6 +161,15 @@ pub enum Request {
     /// Answered by [`Reply::Done`](super::Reply::Done) if the store has all that this checkpoint needs, and none of it is known to be damaged.
     /// Since protocol 13.
     CheckCheckpoint(String),
+    /// Like `History`, with each series of keys given once. Answered by [`Reply::Outline`](super::Reply::Outline). Since protocol 14.
+    Outline {
+        /// Only later steps are wanted.
+        after: StepNumber,
+        /// The step that they lead to, if that is not to be the last that stands.
+        head: Option<StepNumber>,
+    },
+    /// Like `Losses`, for those that began a later generation than this. Since protocol 14.
+    LossesSince(Generation),
 }
 
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
@@ -218,7 +227,9 @@ impl Request {
             | Self::Read(..)
             | Self::Unpin(_)
             | Self::History(_)
+            | Self::Outline { .. }
             | Self::Losses
+            | Self::LossesSince(_)
             | Self::Checkpoints
             | Self::Contents(_)
             | Self::Beginning
@@ -256,6 +267,21 @@ pub struct Move {
     pub to: Option<String>,
 }
 
+/// What a program says of a step, beside its key and its feeds. [`Submit`] describes the fields.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Terms {
+    /// The keys that rule it out.
+    pub unless: Vec<String>,
+    /// What it is to a training loop.
+    pub kind: StepKind,
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        Self { unless: Vec::new(), kind: StepKind::Other }
+    }
+}
+
 /// One step to run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Submit {
@@ -277,4 +303,7 @@ pub struct Submit {
     /// Keys of the run that rule the step out. It is refused with [`Error::Invalid`](super::Error::Invalid) if one of them would come before it in the
     /// history, or a key that differs from one only by a higher number of as many digits.
     pub unless: Vec<String>,
+    /// What it is to a training loop. Clients say so since protocol 14.
+    #[serde(default)]
+    pub kind: Option<StepKind>,
 }

@@ -13,7 +13,7 @@ use stepwise_client::session::{Identity, Limits, Outcome};
 use stepwise_client::{Client, Config, Pending};
 use stepwise_graph::Step;
 use stepwise_protocol::Rows;
-use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SessionId, SnapshotId};
+use stepwise_protocol::client::{CallId, CompiledId, Error, Request, SessionId, SnapshotId, Terms};
 use stepwise_protocol::parcel::Layout;
 use stepwise_protocol::upload::UploadId;
 use stepwise_transport::Security;
@@ -253,19 +253,20 @@ impl Connection {
     }
 
     /// Gives the step's number and its fetches. Ctrl-C cancels the step.
-    #[pyo3(signature = (compiled, key, feeds, unless = Vec::new()))]
+    #[pyo3(signature = (compiled, key, feeds, terms = None))]
     fn run<'py>(
         &self,
         py: Python<'py>,
         compiled: u64,
         key: String,
         feeds: &Feeds,
-        unless: Vec<String>,
+        terms: Option<(Vec<String>, String)>,
     ) -> PyResult<Bound<'py, PyAny>> {
         self.sender(py)?;
+        let terms = terms_of(terms)?;
         self.wait_for_room(py)?;
         let (reply, pending) = self.reply_here(py)?;
-        let call = self.client.submit_unless(CompiledId(compiled), key, feeds.0.clone(), unless, reply);
+        let call = self.client.submit_on(CompiledId(compiled), key, feeds.0.clone(), terms, reply);
         let outcome = wait(py, pending).inspect_err(|_| self.cancel(call.0))?;
         value(py, outcome.inspect_err(|_| self.client.notice(call)))
     }
@@ -278,12 +279,13 @@ impl Connection {
         compiled: u64,
         key: String,
         feeds: &Feeds,
-        unless: Vec<String>,
+        terms: Option<(Vec<String>, String)>,
     ) -> PyResult<u64> {
         self.check_owner(py)?;
+        let terms = terms_of(terms)?;
         self.wait_for_room(py)?;
         let reply = self.reply_to(py, token)?;
-        Ok(self.client.submit_unless(CompiledId(compiled), key, feeds.0.clone(), unless, reply).0)
+        Ok(self.client.submit_on(CompiledId(compiled), key, feeds.0.clone(), terms, reply).0)
     }
 
     /// Asks the leader to take a step back. The step's own outcome says whether it did.
@@ -382,4 +384,10 @@ impl Connection {
         self.seal();
         self.own_client().inspect(|client| client.close());
     }
+}
+
+fn terms_of(given: Option<(Vec<String>, String)>) -> PyResult<Terms> {
+    let Some((unless, kind)) = given else { return Ok(Terms::default()) };
+    let kind = serde_json::from_value(kind.into());
+    Ok(Terms { unless, kind: kind.map_err(|error| PyValueError::new_err(error.to_string()))? })
 }

@@ -103,6 +103,7 @@ impl PyInterpreter {
             id: None,
             standbys: Vec::new(),
             provenance: Default::default(),
+            named_source: None,
             replaces_saved: false,
             role: Some(variable.role),
             name: variable.name.clone(),

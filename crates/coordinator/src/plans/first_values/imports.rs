@@ -20,7 +20,7 @@ use stepwise_program::{Homes, TaskId};
 use stepwise_protocol::client::Error;
 use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput, ImportFrom, ImportOrder};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::keeps::Provenance;
+use stepwise_protocol::keeps::{NamedSource, Provenance};
 use stepwise_protocol::{ChoreId, Part, WorkspaceId};
 
 use super::sources::find_saved;
@@ -78,6 +78,7 @@ struct NewVariable {
     init: Initializer,
     role: Role,
     provenance: Provenance,
+    named_source: Option<NamedSource>,
     /// The positions of its ranges.
     ranges: Range<usize>,
     /// If it is linked, which of those gives each of its parts. They keep their source's order, and so have no more layers than that.
@@ -197,7 +198,8 @@ impl Imports {
     /// What to put in the catalog for a variable, if its copy is complete.
     pub fn declaration(&self, step: Fingerprint, variable: &Variable) -> Option<Declaration> {
         let job = self.jobs.get(&step).filter(|job| job.failure.is_none() && job.is_done())?;
-        let NewVariable { init, role, provenance, ranges, link_order } = job.variables.get(&variable.name)?;
+        let NewVariable { init, role, provenance, named_source, ranges, link_order } =
+            job.variables.get(&variable.name)?;
         let (init, role, mut provenance) = (init.clone(), *role, provenance.clone());
         let mut lists = Vec::from_iter(job.ranges[ranges.clone()].iter().map(|it| it.parts.iter().flatten()));
         let mut parts: Vec<_> = link_order.iter().filter_map(|&at| lists[at].next()).cloned().collect();
@@ -212,6 +214,7 @@ impl Imports {
             variable: Variable { init, role, ..variable.clone() },
             first_value: Some(parts.into()),
             provenance,
+            named_source: named_source.clone(),
         })
     }
 
@@ -471,6 +474,7 @@ impl Job {
             init: init.clone(),
             role,
             provenance,
+            named_source: variable.import().and_then(named_source).filter(|_| cx.ledger.log_version() >= 13),
             ranges: first..self.ranges.len(),
             link_order,
         };
@@ -657,4 +661,15 @@ impl RangeCopy {
             self.attempt += 1;
         }
     }
+}
+
+fn named_source(import: &Import) -> Option<NamedSource> {
+    let (location, name) = match &import.source {
+        ImportSource::Checkpoint { checkpoint, variable, .. } if !import.is_fork => {
+            (import.pinned_from.clone().or_else(|| checkpoint.clone()).filter(|it| !it.is_empty()), variable)
+        }
+        ImportSource::File { path, tensor } => (Some(path.clone()), tensor),
+        ImportSource::Checkpoint { .. } | ImportSource::Upload(_) => return None,
+    };
+    Some(NamedSource { location, name: name.clone() })
 }

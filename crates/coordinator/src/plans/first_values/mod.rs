@@ -98,7 +98,11 @@ impl FirstValues {
                     self.inline.write(cx, self.id, (compiled.fingerprint, index), &variable, value)?;
                 variable.init =
                     Initializer::Value(Tensor::zeros(variable.dtype, &[]).expect("a scalar fits"));
-                Ok(Declaration { variable, first_value: Some(parts.into()), provenance: Provenance::Graph })
+                Ok(Declaration {
+                    first_value: Some(parts.into()),
+                    provenance: Provenance::Graph,
+                    ..Declaration::new(variable)
+                })
             }
             // Rule: a write never creates its variable, or its values would be there even if it then failed. It sends them
             // again when it is repeated, so nothing is wrong with its program.
@@ -306,6 +310,7 @@ impl FirstValues {
                 variable: Variable { init, ..variable },
                 first_value,
                 provenance: Provenance::Graph,
+                named_source: None,
             });
         }
         if let Some(declaration) = self.imports.declaration(step, &variable) {

@@ -35,6 +35,7 @@ fn a_step_or_a_save_whose_shard_is_gone_fails_in_time_however_far_back_it_is() {
         resent: false,
         doomed: false,
         unless: vec![],
+        kind: None,
     };
     let [save, innocent] = [world.send(&mut near, Request::Save), world.submit(&mut near, "innocent")];
     let step = world.send(&mut near, Request::Submit(step));
@@ -102,6 +103,7 @@ fn a_commit_ahead_of_a_step_does_not_excuse_the_silence_of_its_own_shard() {
         resent: false,
         doomed: false,
         unless: vec![],
+        kind: None,
     };
     let call = world.send(&mut near, Request::Submit(step));
     let first = world.take_launches().remove(0);

@@ -660,6 +660,7 @@ pub fn step(key: &str, feed: i64, streak: u64) -> Request {
         resent: false,
         doomed: false,
         unless: Vec::new(),
+        kind: None,
         compiled: CompiledId(0),
         key: key.into(),
         feeds: vec![Tensor::scalar(feed)],

@@ -68,7 +68,7 @@ fn refusal(cx: &Context, awaited: &Awaited, reply: &Reply) -> Error {
             let request = cx.state(id).history.get(step).expect("a committed step is in the history");
             Error::OutcomeUnknown(request.key.into())
         }
-        (Awaited::Workspace(_), Reply::History(_)) => Error::Unavailable(trouble),
+        (Awaited::Workspace(_), Reply::History(_) | Reply::Outline(_)) => Error::Unavailable(trouble),
         (Awaited::Workspace(_), Reply::Compiled(_)) => Error::Unconfirmed(format!(
             "the step's variables are made, but may not outlast the masters' log: {trouble}"
         )),
