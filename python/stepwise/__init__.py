@@ -7,6 +7,7 @@ from stepwise._core import __version__
 from stepwise._evaluate.evaluate import Evaluation, evaluate
 from stepwise._fit.fit import fit
 from stepwise._fit.report import FitReport
+from stepwise._fit.stops import Stop
 from stepwise._graph import habits as _habits
 from stepwise._graph.conditions import when
 from stepwise._graph.control import cond, scan, while_loop
@@ -103,6 +104,7 @@ __all__ = [
     "SparseRows",
     "StepFailed",
     "StepsLost",
+    "Stop",
     "Tensor",
     "Trace",
     "Unavailable",

@@ -7,9 +7,21 @@ from typing import Any
 
 import stepwise as sw
 from stepwise._evaluate.measures import AUC, Calibration, LogLoss, Measure, NormalizedEntropy
+from stepwise._evaluate.rankings import NDCG, Ranking, Recall
 from stepwise._graph import conditions
 
-__all__ = ["AUC", "Calibration", "LogLoss", "Measure", "NormalizedEntropy", "StreamingAUC", "auc"]
+__all__ = [
+    "AUC",
+    "NDCG",
+    "Calibration",
+    "LogLoss",
+    "Measure",
+    "NormalizedEntropy",
+    "Ranking",
+    "Recall",
+    "StreamingAUC",
+    "auc",
+]
 
 _MIDDLE_LOGIT = 16.0
 """Half of the bins are for logits nearer to 0 than this. The others widen to cover every float."""

@@ -116,7 +116,7 @@ def evaluate(
             raise replay.refusal()
         checkpoint, fetched = scoring.run_in_fork(checkpoint)
     report = Evaluation((metric.name, metric(fetched)) for metric in metrics)
-    report.examples = len(next(iter(fetched.values())))
+    report.examples = metrics[0]._count(fetched)
     report.checkpoint = checkpoint.id if isinstance(checkpoint, Checkpoint) else None
     if logdir is not None:
         Curves.of(logdir).add_at_end(
@@ -273,10 +273,10 @@ class _Scoring:
                     last = self._check_only_reads(last, result.step)
                 last = max(last or 0, result.step)
                 for name, arrays in parts.items():
-                    arrays.append(np.ravel(result[name]))
+                    arrays.append(np.atleast_1d(result[name]))
         if last is None:
             raise ValueError("evaluate was given no batches")
-        return {name: np.concatenate(parts.pop(name)) for name in self._fetch}
+        return {name: _joined(parts.pop(name)) for name in self._fetch}
 
     def _check_only_reads(self, checked: int, step: int) -> int:
         """Raises if another step between these two may have written. Gives the last that it has checked."""
@@ -335,6 +335,12 @@ class _Scoring:
             if not pending:
                 return
             yield self._patiently(take_oldest, fork)
+
+
+def _joined(batches: list[np.ndarray]) -> np.ndarray:
+    """They keep their rows if those are all alike."""
+    are_alike = len({it.shape[1:] for it in batches}) == 1
+    return np.concatenate(batches, axis=0 if are_alike else None)
 
 
 @contextlib.contextmanager

@@ -76,12 +76,22 @@ class Measure(abc.ABC):
 
     def _needs(self, fetches: Collection[Any]) -> list[str]:
         """The fetches that it reads: the labels, the predictions, and any weights and groups."""
-        usual = "probabilities" if "probabilities" in fetches and "logits" not in fetches else "logits"
-        named = self._labels, self._logits or self._probabilities or usual, self._weights, self._by
+        named = self._labels, self._prediction(fetches), *self._further()
         needs = [name for name in named if name is not None]
         if missing := [name for name in needs if name not in fetches]:
             raise ValueError(f"{self!r} needs the step to fetch {missing}, and it fetches {list(fetches)}")
         return needs
+
+    def _prediction(self, fetches: Collection[Any]) -> str:
+        usual = "probabilities" if "probabilities" in fetches and "logits" not in fetches else "logits"
+        return self._logits or self._probabilities or usual
+
+    def _further(self) -> list[str | None]:
+        return [self._weights, self._by]
+
+    def _count(self, fetched: Fetched) -> int:
+        """How many examples there are."""
+        return fetched[self._labels].size
 
     def _examples(self, fetched: Fetched) -> tuple[np.ndarray, Examples]:
         needs = self._needs(fetched)
@@ -93,20 +103,27 @@ class Measure(abc.ABC):
         if not len(labels):
             raise ValueError(f"{self!r} was given no examples")
         are_logits = self._logits is not None or (self._probabilities is None and needs[1] == "logits")
-        weights = np.broadcast_to(1.0, len(labels)) if self._weights is None else arrays[self._weights]
         self._require((labels >= 0) & (labels <= 1), labels, "labels from 0 to 1")
         if are_logits:
             self._require(np.isfinite(scores), scores, "finite logits")
         else:
             self._require((scores >= 0) & (scores <= 1), scores, "probabilities from 0 to 1")
+        keys, groups, weights = self._groups_and_weights(arrays, len(labels))
+        return keys, Examples(labels, scores, are_logits, weights, groups)
+
+    def _groups_and_weights(self, arrays: Fetched, count: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """The groups' keys, and each example's group and weight."""
+        weights = np.broadcast_to(1.0, count) if self._weights is None else arrays[self._weights]
         self._require(np.isfinite(weights) & (weights >= 0), weights, "finite weights of 0 or more")
-        if self._by is None:
-            keys, groups = np.zeros(1), np.zeros(len(labels), np.intp)
-        elif arrays[self._by].dtype.kind == "f":
-            raise ValueError(f"{self!r} groups by integers, and {self._by!r} is {arrays[self._by].dtype}")
-        else:
-            keys, groups = np.unique(arrays[self._by], return_inverse=True)
-        return keys, Examples(labels, scores, are_logits, weights.astype("float64", copy=False), groups)
+        groups = (
+            (np.zeros(1), np.zeros(count, np.intp)) if self._by is None else self._grouped(arrays, self._by)
+        )
+        return *groups, weights.astype("float64", copy=False)
+
+    def _grouped(self, arrays: Fetched, name: str) -> tuple[np.ndarray, np.ndarray]:
+        if arrays[name].dtype.kind == "f":
+            raise ValueError(f"{self!r} groups by integers, and {name!r} is {arrays[name].dtype}")
+        return np.unique(arrays[name], return_inverse=True)
 
     def _require(self, holds: np.ndarray, values: np.ndarray, what: str) -> None:
         if not holds.all():

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 
+from stepwise._fit.stops import Stop, Stops
 from stepwise._fit.submitter import Submitter
 from stepwise._session.records import KnownLoops, Result
 from stepwise.errors import OutcomeUnknown, Overloaded, ResultExpired, StepsLost, Unavailable
@@ -16,8 +17,10 @@ from stepwise.errors import OutcomeUnknown, Overloaded, ResultExpired, StepsLost
 class Callback:
     """That of one call of `sw.fit`, which may have none."""
 
-    def __init__(self, submitter: Submitter, on_result: Callable[[int, Result], object] | None) -> None:
-        self._submitter, self._on_result = submitter, on_result
+    def __init__(
+        self, submitter: Submitter, on_result: Callable[[int, Result], object] | None, stops: Stops
+    ) -> None:
+        self._submitter, self._on_result, self._stops = submitter, on_result, stops
         self._session, self._prefix = submitter.step.session, submitter.prefix
         self.is_recorded = on_result is not None and self._session._shares_run
         """Whether a later program may have to go on from where it has come."""
@@ -63,10 +66,14 @@ class Callback:
             self._submitter.check_heard()
             try:
                 self._on_result(index, result)
+            except Stop as stop:
+                # A program that is killed before this is recorded has its callback called again.
+                self._stops.ask(index, stop)
+                self._stops.record()
             except (Unavailable, Overloaded, OutcomeUnknown, StepsLost):
                 raise
             except Exception:
-                # The program hears of this call, as when it raises to stop early.
+                # The program hears of this call.
                 self._record(index + 1, result)
                 raise
         self._submitter.unreported.pop(index, None)

@@ -84,7 +84,7 @@ def fit(
             the call itself raised an error that the loop retries. A loop that resumes first calls it for the
             batches that had committed and were not known to have been reported, so it can be called twice
             for the last of them. Those beyond `steps` are left to a later call. If a fault loses a result,
-            `fit` raises `ResultExpired`.
+            `fit` raises `ResultExpired`. It may raise `sw.Stop` to end the loop.
         progress: Whether to show a progress bar. By default it shows on a terminal.
         logdir: A folder for TensorBoard. Every scalar that the step fetches is written there, after the
             points of earlier loops.
@@ -153,7 +153,8 @@ def fit(
             session._notes.loops.add(prefix)
         names.unnamed_finished += name is None
         # It has come to the end of its batches, and was not stopped by `steps`.
-        if dataset is not None and source.length is not None and source.length <= loop.progress.done < end:
+        has_run_out = source.length is not None and source.length <= loop.progress.done < end
+        if dataset is not None and (has_run_out or report.stopped):
             names.ended[this.name] = this
         return report
 

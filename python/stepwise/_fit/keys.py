@@ -7,12 +7,14 @@ import re
 from stepwise._session.outline import Numbers, Outline
 
 SKIPPED = "/skipped"
+STOP = "stop-"
 _INDEX = re.compile(r"0|[1-9][0-9]*")
 _DRAIN = re.compile(r"pending-(\d+)-\d+")
 _OWN = re.compile(
-    rf"({_INDEX.pattern})({SKIPPED})?|{_DRAIN.pattern}|begin-[0-9a-f]{{8}}|restart-[0-9a-f]{{12}}-\d+-\w+-\w+"
+    rf"({_INDEX.pattern})({SKIPPED})?|{_DRAIN.pattern}|{STOP}\d+"
+    rf"|begin-[0-9a-f]{{8}}|restart-[0-9a-f]{{12}}-\d+-\w+-\w+"
 )
-"""What follows the prefix in the key of a batch, a skip, a drain, or a step that positions a dataset."""
+"""What follows the prefix in the key of a batch, a skip, a drain, a stop, or a step that moves a dataset."""
 
 
 def index_in(key: str, prefix: str) -> int | None:

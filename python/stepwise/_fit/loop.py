@@ -26,6 +26,7 @@ from stepwise._fit.recovery import Recovery
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Saver
 from stepwise._fit.skips import Skips
+from stepwise._fit.stops import Stops
 from stepwise._fit.submitter import Refused, Submitter, name_batch
 from stepwise._session.cancellable import abandon
 from stepwise._session.records import Result
@@ -76,12 +77,14 @@ class Loop:
     submitter: Submitter = field(init=False)
     recovery: Recovery = field(init=False)
     callback: Callback = field(init=False)
+    stops: Stops = field(init=False)
 
     def __post_init__(self) -> None:
         self.submitter = Submitter(
             self.step, self.batches, self.display, self.skips, self.prefix, self.report
         )
-        self.callback = Callback(self.submitter, self.on_result)
+        self.stops = Stops(self.submitter, self.progress, self.in_flight)
+        self.callback = Callback(self.submitter, self.on_result, self.stops)
         self.recovery = Recovery(
             self.step,
             self.batches,
@@ -94,6 +97,7 @@ class Loop:
             self.progress,
             self.submitter,
             Others(self.step.session, self.presence),
+            self.stops,
         )
 
     def run(self) -> FitReport:
@@ -114,6 +118,7 @@ class Loop:
             session._notes.unreported[self.prefix] = self.submitter.unreported
         else:
             session._notes.reported.pop(self.prefix, None)
+        self.report.stopped = self.stops.at is not None
         self.report.skipped_batches = self.skips.before(progress.done)
         self.report.steps = progress.done - self.report.skipped
         self.report.saves, self.report.checkpoint = self.saver.count, self.saver.last
@@ -153,6 +158,7 @@ class Loop:
             self.recovery.recover()
             if self.recovery.fatal is None and self.progress.done >= self.batches.first:
                 self.callback.catch_up(self.recovery.others.known, self.progress.done, self.progress.end)
+                self.stops.record()
                 self._train()
                 # A call that finds the loop beyond its own end leaves that to the call which took it there.
                 if self.progress.done <= self.progress.end:

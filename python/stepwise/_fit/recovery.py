@@ -22,6 +22,7 @@ from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Saver
 from stepwise._fit.skips import Skips
 from stepwise._fit.start import Displaced, Start
+from stepwise._fit.stops import Stops
 from stepwise._fit.submitter import Acknowledged, Refused, Submitter
 from stepwise._graph.graph import Graph
 from stepwise._ops.elementwise import check
@@ -60,6 +61,7 @@ class Recovery:
     progress: Progress
     submitter: Submitter
     others: Others
+    stops: Stops
     start: Start | None = None
     fatal: str | None = None
     """Why a rollback has ended the loop, if one has."""
@@ -113,6 +115,7 @@ class Recovery:
         if not self.unsure:
             return
         history = self._announce()
+        self.stops.find(history)
         start = self.start = self.start or Start(self.step, self.prefix, history, self._limit())
         refusal, self.refusal = self.refusal, None
         if refusal is not None and not start.is_overtaken(history):
@@ -209,7 +212,7 @@ class Recovery:
                 f"{rollback} {undone}. It is not this loop's, so the loop cannot run it again: "
                 f"{deepest.reason}. Call session.acknowledge(error), and see that such steps are repeated"
             )
-        self.progress.may_owe = start.earlier_end(losses)
+        self.progress.may_owe = int(min(start.earlier_end(losses), self.stops.at or math.inf))
         owed = max(self.progress.owed, self.progress.may_owe)
         self.batches.look_beyond_length(int(min(owed, self.progress.end)))
         if owed > max(

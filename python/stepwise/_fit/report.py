@@ -18,6 +18,8 @@ class FitReport:
     """The indices of the batches that were left out for not being finite. `steps` does not count them."""
     resumed_from: int = 0
     """How many batches had committed or been skipped when it began."""
+    stopped: bool = False
+    """Whether its callback has raised `sw.Stop`, in this call or an earlier one."""
     lost_steps: int = 0
     """Its steps that rollbacks undid, and that it ran again."""
     losses: list[Loss] = field(default_factory=list)

@@ -55,6 +55,8 @@ class Notes:
     """The prefixes of the loops that have caught up with all that earlier sessions did under them."""
     interrupted: dict[str, int] = field(default_factory=dict)
     """By the prefix of each loop whose last call raised, how many batches it had submitted."""
+    stops: dict[str, int] = field(default_factory=dict)
+    """By the prefix of each loop that a callback has stopped, how many batches it is to have."""
     reported: dict[str, int] = field(default_factory=dict)
     """By the prefix of each unended loop that has a callback, how many batches that has been given."""
     unreported: dict[str, dict[int, Result]] = field(default_factory=dict)
