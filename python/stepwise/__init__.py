@@ -6,6 +6,7 @@ from stepwise import data, init, launch, layers, metrics, nn, optim, random, sch
 from stepwise._core import __version__
 from stepwise._evaluate.evaluate import Evaluation, evaluate
 from stepwise._fit.fit import fit
+from stepwise._fit.publication import Publication
 from stepwise._fit.report import FitReport
 from stepwise._fit.stops import Stop
 from stepwise._graph import habits as _habits
@@ -93,6 +94,7 @@ __all__ = [
     "OutcomeUnknown",
     "Overloaded",
     "PlacementError",
+    "Publication",
     "Ragged",
     "RemoteSession",
     "Result",

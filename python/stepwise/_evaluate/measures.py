@@ -115,10 +115,10 @@ class Measure(abc.ABC):
         """The groups' keys, and each example's group and weight."""
         weights = np.broadcast_to(1.0, count) if self._weights is None else arrays[self._weights]
         self._require(np.isfinite(weights) & (weights >= 0), weights, "finite weights of 0 or more")
-        groups = (
+        keys, groups = (
             (np.zeros(1), np.zeros(count, np.intp)) if self._by is None else self._grouped(arrays, self._by)
         )
-        return *groups, weights.astype("float64", copy=False)
+        return keys, groups, weights.astype("float64", copy=False)
 
     def _grouped(self, arrays: Fetched, name: str) -> tuple[np.ndarray, np.ndarray]:
         if arrays[name].dtype.kind == "f":

@@ -179,7 +179,7 @@ class Ranking(Measure):
             )
         if retrieved.shape[1] < self._k:
             raise ValueError(f"{self!r} needs {self._k} ids for each query, and has {retrieved.shape[1]}")
-        # Sorted together, a relevant id is followed by its copies, and then by its first place in the ranking.
+        # Sorted together, a relevant id is followed by its copies, and then its first place in the ranking.
         ids = np.concatenate([wanted, retrieved[:, : self._k]], axis=1, dtype=np.int64, casting="unsafe")
         order = np.argsort(ids, axis=1, kind="stable")
         ids, is_wanted = np.take_along_axis(ids, order, axis=1), order < wanted.shape[1]

@@ -20,6 +20,8 @@ from stepwise._fit.final_save import FinalSave
 from stepwise._fit.keys import is_own
 from stepwise._fit.loop import Loop
 from stepwise._fit.progress import Progress
+from stepwise._fit.publication import Publication
+from stepwise._fit.publisher import Publisher
 from stepwise._fit.report import FitReport
 from stepwise._fit.saves import Period, Saver
 from stepwise._fit.skips import Skips
@@ -47,6 +49,7 @@ def fit(
     keep: str | None = None,
     patience: float = 600.0,
     skip_nonfinite: bool = False,
+    publish: Publication | str | os.PathLike[str] | None = None,
 ) -> FitReport:
     """Runs `step` on each batch in order, and saves. Failures cost time, and change no bit.
 
@@ -100,6 +103,8 @@ def fit(
         skip_nonfinite: Whether to leave out a batch whose loss or gradient is NaN or infinite, and count it
             in the report's `skipped`. After 100 in a row it raises, since the model is then the likely cause.
             Steps are then run one at a time, unless they read a dataset and are not fed.
+        publish: A folder or an `s3://` URL to which each save's weights are shipped as a delta, while steps
+            go on; or a `sw.Publication`, for more options. `fit` returns once the last is there.
     """
     if not isinstance(step, CompiledStep):
         raise TypeError(f"fit takes a step from session.compile(fetch, updates), not {step!r}")
@@ -126,11 +131,14 @@ def fit(
     final = FinalSave(session, prefix, keep) if final_save else None
     if seconds is not None and final is not None and final.has_ended():
         seconds = 0
-    saver = Saver(session, save_every, final, patience)
+    publish = publish if publish is None or isinstance(publish, Publication) else Publication(publish)
+    publisher = None if publish is None else Publisher(session, publish, patience)
+    saver = Saver(session, save_every, final, patience, publisher)
     presence = RunningLoop(prefix, frozenset(step._variables()), functools.partial(is_own, prefix=prefix))
     with (
         running(session, presence, step._plain.updated),
         contextlib.closing(Display(progress, logdir, f"{session._folder()}/{prefix}")) as display,
+        contextlib.nullcontext() if publisher is None else publisher.running(),
     ):
         loop = Loop(
             step,
@@ -149,6 +157,7 @@ def fit(
             final_save=final,
         )
         report = loop.run()
+        report.shipments = [] if publisher is None else publisher.shipments
         if loop.progress.done <= end:
             session._notes.loops.add(prefix)
         names.unnamed_finished += name is None

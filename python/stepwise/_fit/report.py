@@ -30,6 +30,8 @@ class FitReport:
     """The checkpoints that it saved."""
     checkpoint: Checkpoint | None = None
     """The last of them."""
+    shipments: list[str] = field(default_factory=list)
+    """Where it has published them, in order."""
     last: Result | None = None
     """The last result that it saw."""
 

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 
 from stepwise._fit.backstop import Backstop
+from stepwise._fit.publisher import Publisher
 from stepwise._session.base import Session
 from stepwise._session.outline import Numbers
 from stepwise._session.records import Checkpoint
@@ -28,9 +29,15 @@ class Saver:
     """Starts a save whenever one is due, one at a time."""
 
     def __init__(
-        self, session: Session, every: Period, at_the_end: Callable[[], Checkpoint] | None, patience: float
+        self,
+        session: Session,
+        every: Period,
+        at_the_end: Callable[[], Checkpoint] | None,
+        patience: float,
+        publisher: Publisher | None,
     ) -> None:
         self._session, self._at_the_end, self._patience = session, at_the_end, patience
+        self._publisher = publisher
         self._every_steps = self._every_seconds = math.inf
         if isinstance(every, numbers.Integral):
             self._every_steps = every
@@ -59,6 +66,10 @@ class Saver:
         """`submitted` and `committed` count batches from the first."""
         if self.is_due(submitted, hurry):
             self._under_way = self._session.start_save(), committed
+            # The loop may be waiting for a batch by the time that it is done.
+            self._under_way[0].add_done_callback(
+                lambda it: None if it.exception() else self._offer(it.result())
+            )
             self._last_index, self._last_time = submitted, time.monotonic()
 
     def is_due(self, submitted: int, hurry: bool) -> bool:
@@ -78,6 +89,8 @@ class Saver:
 
     def collect(self, wait: bool) -> None:
         """Takes the outcome of the save under way. Training outlasts failures for as long as its patience."""
+        if self._publisher is not None:
+            self._publisher.check()
         if self._under_way is None or not (wait or self._under_way[0].done()):
             return
         (future, committed), self._under_way = self._under_way, None
@@ -110,6 +123,11 @@ class Saver:
     def _keep(self, checkpoint: Checkpoint) -> None:
         with self._counting:
             self.count, self.last = self.count + 1, checkpoint
+        self._offer(checkpoint)
+
+    def _offer(self, checkpoint: Checkpoint) -> None:
+        if self._publisher is not None:
+            self._publisher.offer(checkpoint)
 
     def _count(self, checkpoint: Checkpoint) -> None:
         """For the backstop's, which may be heard of after a later one."""
@@ -117,3 +135,4 @@ class Saver:
             self.count += 1
             if self.last is None or self.last.step < checkpoint.step:
                 self.last = checkpoint
+        self._offer(checkpoint)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -26,7 +27,7 @@ from stepwise._session.records import (
 )
 from stepwise._session.snapshot import Rows, Scope, Snapshot
 from stepwise._session.step import Committed, failed
-from stepwise.errors import Error, Loss
+from stepwise.errors import Error, InvalidRequest, Loss
 
 T = TypeVar("T")
 
@@ -82,6 +83,10 @@ class Backend(ABC):
     def _begin_loop(self, begun: BegunLoop) -> Future[object] | None:
         """Records it for the run's later sessions, if any. It fails if there is a loss to hear of."""
         return None
+
+    def _store(self, given: str | os.PathLike[str] | None) -> str:
+        """Where the workspace's checkpoints are, unless the program has said."""
+        raise InvalidRequest("a serial session keeps its checkpoints in memory, so it has none to publish")
 
     def _may_be_fork(self) -> bool:
         return True

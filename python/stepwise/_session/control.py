@@ -179,6 +179,10 @@ def contents(
     ]
 
 
+def store(connection: Connection) -> str:
+    return connection.call("Store")
+
+
 def beginning(connection: Connection) -> str | dict[str, Any]:
     return connection.call("Beginning")
 

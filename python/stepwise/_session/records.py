@@ -240,8 +240,17 @@ class VariableInfo:
         began, replaces = Provenance.from_wire(fields["provenance"]), fields["replaces_saved"]
         role: Any = fields["role"] or "Unknown"
         named = fields["named_source"] and NamedSource(**fields["named_source"])
-        rest = began, replaces, fields["id"], role, fields["role"] == "Unknown", named
-        return cls(*declared, *held, *divided, *rest)
+        return cls(
+            *declared,
+            *held,
+            *divided,
+            began,
+            replaces,
+            fields["id"],
+            role,
+            fields["role"] == "Unknown",
+            named,
+        )
 
 
 @dataclass(frozen=True)

@@ -6,6 +6,7 @@ import contextlib
 import functools
 import json
 import math
+import os
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -47,6 +48,7 @@ from stepwise._session.trace import Trace
 from stepwise._session.uploads import Assignment, Upload
 from stepwise.errors import (
     CheckpointError,
+    Denied,
     Error,
     InvalidRequest,
     LimitExceeded,
@@ -348,6 +350,14 @@ class RemoteSession(Session):
 
     def _begin_loop(self, begun: BegunLoop) -> Future[object] | None:
         return control.start_begin_loop(self._connection, begun) if self._shares_run else None
+
+    def _store(self, given: str | os.PathLike[str] | None) -> str:
+        if given is not None:
+            return os.fspath(given)
+        try:
+            return control.store(self._connection)
+        except (Denied, InvalidRequest) as error:
+            raise InvalidRequest(f"pass publish=sw.Publication(folder, store=...): {error}") from None
 
     def _may_be_fork(self) -> bool:
         return isinstance(control.beginning(self._connection), dict)

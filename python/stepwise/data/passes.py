@@ -271,12 +271,12 @@ class _Past:
         if (
             known
             and (new := self.new())
-            and (at := self._wanted.sampler.find_holder(columns, new, known)) is not None
+            and (holder := self._wanted.sampler.find_holder(columns, new, known)) is not None
         ):
             raise Refusal(
-                f"has new files such as {self.files[at].name} with rows of a file that has been read and is "
-                "gone, as after a compaction. To read them all, call its restart(session); or to pass over "
-                "some, use only_new=True. If each night's files may repeat rows, pass files_expire=True"
+                f"has new files such as {self.files[holder].name} with rows of a file that has been read and "
+                "is gone, as after a compaction. To read them all, call its restart(session); or to pass "
+                "over some, use only_new=True. If each night's files may repeat rows, pass files_expire=True"
             )
 
     def with_samples(self, ledger: Ledger) -> Ledger:

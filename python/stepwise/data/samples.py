@@ -73,7 +73,7 @@ class Sampler:
 
     def _search(
         self, columns: tuple[int, ...], files: Sequence[int], samples: Sequence[Sample]
-    ) -> tuple[list[int], Sequence[int] | None]:
+    ) -> tuple[Sequence[int], Sequence[int] | None]:
         unsigned = [(it[0] % 2**64, [word % 2**64 for word in it[1:]]) for it in samples]
         with _as_a_step_would():
             return self._survey.reader.find_copy(*self._request(columns, files), unsigned)

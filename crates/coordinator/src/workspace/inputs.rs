@@ -134,6 +134,10 @@ impl Workspace {
                 self.perform(cx, Barrier { session, caller, request: Request::Variables });
             }
             Request::Catalog => self.steps.queue_barrier(cx, session, caller, Request::Variables)?,
+            Request::Store if self.steps.user_of(session).is_some() => {
+                return Err(Error::Denied("only an operator is told where the checkpoint store is".into()));
+            }
+            Request::Store => cx.out.reply(caller, Ok(Reply::Store(cx.leadership.store.clone()))),
             Request::LastLoop => {
                 access?;
                 let last = self.steps.last_loop(cx, session);

@@ -110,6 +110,8 @@ pub enum Reply {
     RowParcels(Layout, Vec<(usize, ParcelId)>),
     /// Committed steps and their keys, by series.
     Outline(Outline),
+    /// The checkpoint store, as agents open it.
+    Store(String),
 }
 
 /// What the planner made of a step.

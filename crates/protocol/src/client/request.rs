@@ -170,6 +170,8 @@ pub enum Request {
     },
     /// Like `Losses`, for those that began a later generation than this. Since protocol 14.
     LossesSince(Generation),
+    /// Only for an operator. Answered by [`Reply::Store`](super::Reply::Store). Since protocol 14.
+    Store,
 }
 
 /// What a request may leave behind, which decides what its caller is told when no leader can confirm it.
@@ -230,6 +232,7 @@ impl Request {
             | Self::Outline { .. }
             | Self::Losses
             | Self::LossesSince(_)
+            | Self::Store
             | Self::Checkpoints
             | Self::Contents(_)
             | Self::Beginning
