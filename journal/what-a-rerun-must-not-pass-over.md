@@ -41,7 +41,10 @@ Only `only_new` had [evidence of copied rows](evidence-of-copied-rows.md).
 | **Sample 8 to 256 files of a pass, and search only when one has gone from the dataset's location** | Chosen |
 
 A few files suffice here, where they would not for `only_new`. Without it, any read file that is still named is refused already. So a compaction that gets this far has taken or deleted them all, and the first and the last are always sampled.
-A job with a folder for each night pays only for the samples. One that replaces its folder pays for the search too, unless it declares `files_expire`. The samples cost a first loop one step, since a graph cannot know that its variables will be new.
+A job with a folder for each night pays only for the samples. One that replaces its folder pays for the search too, unless it declares `files_expire`, as the benchmarks do, since their replays have no place for the step that records samples.
+
+**When to sample.** The first version did so before the first batch. In a bucket that puts the first pages of every column of eight files or more ahead of the first window, which is the very wait that the reader had just been rid of.
+It is now done after 1,024 batches or at the loop's end, so step numbers do not depend on time. If a pass is killed sooner and its files are then replaced, there is no evidence, and the next loop refuses until it is told.
 
 ## A quiet input
 

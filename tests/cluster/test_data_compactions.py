@@ -99,3 +99,24 @@ def test_a_sliding_window_may_repeat_rows(session, tmp_path, where):
         write(path, np.arange(10 * day, 1000 + 100 * day))
         counts = night(session, path if where == "beside the last" else path.parent, files_expire=expire)
     assert counts[500] == 3
+
+
+@pytest.mark.parametrize(
+    ("batches", "why"), [(5, "cut short before it had sampled"), (1030, "rows of a file")]
+)
+def test_a_loop_that_is_killed_leaves_samples_or_else_a_refusal(session, tmp_path, batches, why):
+    def end(index, _):
+        if index == batches:
+            raise SystemExit
+
+    write(tmp_path / "0.parquet", np.arange(1100))
+    g = sw.Graph()
+    data = sw.data.parquet(g, "logs", tmp_path, {"id": "int64", "odd": "int64"}, 1)
+    step = session.compile(updates=g.variable("seen", (40_000,)).scatter_add(data.batch()["id"], 1.0))
+    with pytest.raises(SystemExit):
+        sw.fit(step, data, on_result=end)
+    (tmp_path / "0.parquet").unlink()
+    write(tmp_path / "1.parquet", np.arange(2000))
+    with pytest.raises(sw.InvalidRequest, match=why):
+        night(session, tmp_path)
+    assert session.read("seen").max() == 1

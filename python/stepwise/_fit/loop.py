@@ -32,6 +32,7 @@ from stepwise._session.cancellable import abandon
 from stepwise._session.records import Result
 from stepwise._session.running import RunningLoop
 from stepwise._session.step import CompiledStep
+from stepwise.data import Dataset
 from stepwise.errors import (
     Error,
     InvalidRequest,
@@ -42,6 +43,9 @@ from stepwise.errors import (
     StepsLost,
     Unavailable,
 )
+
+SAMPLED_AFTER = 1024
+"""A loop samples its files after so many batches, or at its end, so that its first batch is not delayed."""
 
 
 @dataclass
@@ -74,6 +78,9 @@ class Loop:
     """No other batch is submitted while this one is under way."""
     is_submitting: bool = False
     """Whether a batch may be under way that is not in the window yet."""
+    has_submitted: bool = False
+    unsampled: list[Dataset] = field(default_factory=list)
+    """The datasets whose files it has not sampled since it last met a failure."""
     submitter: Submitter = field(init=False)
     recovery: Recovery = field(init=False)
     callback: Callback = field(init=False)
@@ -154,6 +161,7 @@ class Loop:
 
     def _attempt(self) -> bool:
         """Goes as far as it can. False means that it met a failure, and is ready to try again."""
+        self.unsampled = [data for data in self.step._datasets() if data._needs_samples()]
         try:
             self.recovery.recover()
             if self.recovery.fatal is None and self.progress.done >= self.batches.first:
@@ -163,6 +171,8 @@ class Loop:
                 # A call that finds the loop beyond its own end leaves that to the call which took it there.
                 if self.progress.done <= self.progress.end:
                     self._apply_pending()
+                if self.has_submitted:
+                    self._sample_files()
                 self.submitter.check_heard()
                 self.saver.finish()
                 self.submitter.check_heard()
@@ -250,13 +260,17 @@ class Loop:
             if self.window:
                 return False
             self._apply_pending()
+        if index >= SAMPLED_AFTER and self.unsampled:
+            if self.window:
+                return False
+            self._sample_files()
         if self.skips.runs_alone(work, index):
             self.alone = index
         if not self.window:
             self.recovery.start.record()
         self.is_submitting = True
         self.window.append(self.submitter.submit(work, index))
-        self.is_submitting = False
+        self.is_submitting, self.has_submitted = False, True
         self.saver.backstop.submitted += 1
         self.step.session._notes.loops.add(self.prefix)
         self.progress.reached = max(self.progress.reached, index + 1)
@@ -265,6 +279,11 @@ class Loop:
     def _apply_pending(self) -> None:
         for key in self.drains.keys(self.progress.done):
             self.submitter.wait(self.submitter.submit_under(key, self.drains.work))
+
+    def _sample_files(self) -> None:
+        while self.unsampled:
+            step = self.unsampled.pop()._sample(self.step.session, self.prefix)
+            self.submitter.last_step = max(self.submitter.last_step, step)
 
     def _follows_window(self) -> bool:
         """Whether a step that is submitted now cannot commit in place of one that is under way."""

@@ -157,7 +157,7 @@ def dataset(graph: sw.Graph, shape: Shape, batch_size: int, options: Options) ->
         for at, it in enumerate(shape.tables)
     }
     order: dict[str, Any] = {"seed": options.seed, "epochs": None, "window": files.WINDOW_ROWS}
-    return sw.data.parquet(graph, "clicks0", folder, columns, batch_size, **order)
+    return sw.data.parquet(graph, "clicks0", folder, columns, batch_size, files_expire=True, **order)
 
 
 def updates(graph: sw.Graph, loss: sw.Tensor, sparse: list[sw.Variable]) -> list[sw.Update]:

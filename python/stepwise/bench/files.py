@@ -69,6 +69,7 @@ class ClickFiles:
             seed=options.seed,
             epochs=None,
             window=WINDOW_ROWS,
+            files_expire=True,
         )
 
     def examples(self) -> dict[str, sw.Tensor]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import contextvars
 import fnmatch
 import re
@@ -251,10 +252,23 @@ class Dataset:
         if plan is None:
             return
         if plan.position is None:
-            return self._record(session, plan, state, f"{prefix}begin-{secrets.token_hex(4)}")
+            self._record(session, plan, state, f"{prefix}begin-{secrets.token_hex(4)}")
+            return
         if plan.notice:
             warnings.warn(f"dataset {self.name!r} {plan.notice}", RuntimeWarning, stacklevel=1)
         self._follow(session, planner, prefix, is_due)
+
+    def _needs_samples(self) -> bool:
+        """Whether a loop is to take them. With `only_new`, files are sampled before they are read."""
+        return not self._options.only_new and not self._options.files_expire
+
+    def _sample(self, session: Session, prefix: str) -> int:
+        """Records samples of the files that a loop is reading, if they lack them. Gives the step, or 0."""
+        # Files that have gone, or a session that has taken over, are for the loop's next batch to report.
+        with contextlib.suppress(StepFailed, InvalidRequest):
+            plan, state = self._plan(session, passes.sampled)
+            return self._record(session, plan, state, f"{prefix}begin-{secrets.token_hex(4)}")
+        return 0
 
     def _plan(self, session: Session, planner: Callable[[passes.Wanted, State], _T]) -> tuple[_T, State]:
         """What to do, and the state that this follows from. It changes nothing."""
@@ -282,10 +296,10 @@ class Dataset:
         state = State(0, last, {"files0": first_page}).completed(session, self.name)
         return state._replace(position=int(session.read(self.position)))
 
-    def _record(self, session: Session, plan: Plan | None, state: State, key: str) -> None:
-        """Carries out a plan in one step, so that the ledger always agrees with the position."""
+    def _record(self, session: Session, plan: Plan | None, state: State, key: str) -> int:
+        """Carries out a plan in one step, so that the ledger always agrees with the position. Gives that."""
         if plan is None:
-            return
+            return 0
         values: dict[str, Any] = {f"{self.name}/order": np.array(plan.this)}
         for part, page in plan.ledger.encode().items():
             if part not in state.pages or (page != state.pages[part]).any():
@@ -295,7 +309,7 @@ class Dataset:
         variables = self._graph.variables
         updates: list[Any] = self._outside_blocks(lambda: [variables[it].assign(values[it]) for it in values])
         overtaken = f"another session has moved dataset {self.name!r} meanwhile, so nothing has changed"
-        if self._options.only_new:
+        if self._options.only_new or plan.position is None:
             # Rule: a position is carried into a new plan only if no batch has been taken since it was read.
             updates.append(
                 self._outside_blocks(
@@ -305,7 +319,7 @@ class Dataset:
         try:
             step = session.compile(updates=updates)
             step._declared = "Other" if plan.position is None else "Restart"
-            step.run(key=key)
+            return step.run(key=key).step
         except StepFailed as error:
             if error.operation != "check":
                 raise
@@ -315,7 +329,8 @@ class Dataset:
 
     def _is_at(self, state: State) -> Tensor:
         order = self._graph.variables[f"{self.name}/order"]
-        return (self.position == state.position) & (order == np.array(state.last)).all()
+        is_same_pass = (order == np.array(state.last)).all()
+        return (self.position == state.position) & is_same_pass if self._options.only_new else is_same_pass
 
     def _page(self, part: str, length: int, init: Any = 0) -> Variable:
         name = f"{self.name}/{part}"

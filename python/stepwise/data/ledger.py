@@ -31,7 +31,7 @@ _SAMPLE_WORDS_BY_OLD_FORMAT, _OLD_HEADER = {1: 0, 2: 16}, 8
 """Release 0.3 wrote these, in pages of one size. Its samples cannot be compared with today's."""
 
 LOCATION = 0
-"""Among a ledger's meanings, the key of a hash of the folder in which its last samples were taken."""
+"""Among a ledger's meanings, the key of a hash of the folder of its last pass over all the files."""
 
 Sample = tuple[int, ...]
 """The sum of the hashes of a file's rows or else 0, and then hashes of its first and its rarest."""

@@ -252,41 +252,44 @@ class _Past:
 
     def refuse_merged(self) -> None:
         """Refuses new files that hold rows of known ones which have left the place where they were read."""
-        if self.ledger is None or self._wanted.files_expire or not self._missing:
+        if self.ledger is None or self._wanted.files_expire or not (new := self.new()):
             return
-        survey, columns = self._wanted.survey, self._sampled_columns()
-        gone, paths = set(self._gone), {it.path for it in self.entries}
-        is_same_place = self.ledger.meanings.get(LOCATION) == hash_of(survey.folder) and bool(survey.present)
-        present = set(map(hash_of, survey.present)) if is_same_place else set()
-        for at in self._missing:
-            # It has been written over; or its folder has gone with it, now or before an earlier pass.
-            entry = self.known[at]
-            if entry.path in paths or (is_same_place and present.isdisjoint((entry.path, entry.folder))):
-                gone.add(at)
-        known = [
-            it.sample
-            for it in self._sampled([self.known[at] for at in sorted(gone)], columns, ())
-            if it.sample[1:]
-        ]
+        gone, columns = [self.known[at] for at in self._displaced(self.ledger)], self._sampled_columns()
+        advice = (
+            "To read them all, call its restart(session); or to pass over some, use only_new=True. If each "
+            "night's files may repeat rows, pass files_expire=True"
+        )
+        has_samples = any(it.sample for it in self.known if it.status == Status.FIRST)
         if (
-            known
-            and (new := self.new())
-            and (holder := self._wanted.sampler.find_holder(columns, new, known)) is not None
+            LOCATION in self.ledger.meanings
+            and not has_samples
+            and Status.FIRST in {it.status for it in gone}
         ):
             raise Refusal(
+                f"has new files such as {self.files[new[0]].name} in place of those of a pass that was cut "
+                f"short before it had sampled them, so they may be a compaction of those. {advice}"
+            )
+        known = [it.sample for it in self._sampled(gone, columns, ()) if it.sample[1:]]
+        if known and (holder := self._wanted.sampler.find_holder(columns, new, known)) is not None:
+            raise Refusal(
                 f"has new files such as {self.files[holder].name} with rows of a file that has been read and "
-                "is gone, as after a compaction. To read them all, call its restart(session); or to pass "
-                "over some, use only_new=True. If each night's files may repeat rows, pass files_expire=True"
+                f"is gone, as after a compaction. {advice}"
             )
 
-    def with_samples(self, ledger: Ledger) -> Ledger:
-        """The ledger with a sample of each wanted file in it, or without `only_new` of a few."""
-        wanted, columns, files = self._wanted, self._sampled_columns(), None
-        if not wanted.only_new:
-            if wanted.files_expire:
-                return ledger
-            files = set(wanted.sampler.choose_files())
-            ledger = ledger._replace(meanings=ledger.meanings | {LOCATION: hash_of(wanted.survey.folder)})
+    def _displaced(self, ledger: Ledger) -> list[int]:
+        """The known files that have been written over, or have left the location, even with their folders."""
+        survey, paths = self._wanted.survey, {it.path for it in self.entries}
+        is_same_place = ledger.meanings.get(LOCATION) == hash_of(survey.folder) and bool(survey.present)
+        present = set(map(hash_of, survey.present)) if is_same_place and self._missing else set()
+
+        def has_left(entry: Entry) -> bool:
+            return entry.path in paths or (is_same_place and present.isdisjoint((entry.path, entry.folder)))
+
+        return sorted(at for at in self._missing if at in self._gone or has_left(self.known[at]))
+
+    def with_samples(self, ledger: Ledger, files: Container[int] | None = None) -> Ledger:
+        """The ledger with a sample of each wanted file in it, or of those at these positions."""
+        columns = self._sampled_columns()
         return ledger._replace(entries=self._sampled(ledger.entries, columns, files), sampled_columns=columns)
 
     def _sampled_columns(self) -> tuple[int, ...]:
@@ -384,6 +387,7 @@ class _Past:
     def whole(self, position: int | None, notice: str = "") -> Plan:
         """A pass over all the files."""
         ledger = self.written(dict.fromkeys(range(len(self.files)), Status.FIRST))
+        ledger = ledger._replace(meanings=ledger.meanings | {LOCATION: hash_of(self._wanted.survey.folder)})
         return Plan(position, self._wanted.this, ledger, notice=notice)
 
 
@@ -517,8 +521,6 @@ def next_pass(
         if past.ledger is None:
             return None
         ledger = past.ledger._replace(meanings=past.meanings())
-        # The variables are made without samples, since a graph cannot know that a loop will train on them.
-        ledger = ledger if position else past.with_samples(ledger)
         return None if ledger == past.ledger else Plan(None, last, ledger)
     if past.ledger is None and position and not is_vouched:
         if not is_same_order:
@@ -539,8 +541,16 @@ def next_pass(
     notice = f"has new files, and begins at their first batch. The files before were left at batch {position}"
     if not is_vouched:
         past.refuse_merged()
-    plan = past.whole(0, f"{notice} of {last.steps}" if 0 < position < last.steps else "")
-    return plan._replace(ledger=past.with_samples(plan.ledger))
+    return past.whole(0, f"{notice} of {last.steps}" if 0 < position < last.steps else "")
+
+
+def sampled(wanted: Wanted, state: State) -> Plan | None:
+    """Adds samples of a few files of the pass that has been begun."""
+    past = _Past(wanted, state)
+    if past.ledger is None or state.last[:2] != wanted.this[:2] or not state.position:
+        return None
+    ledger = past.with_samples(past.ledger, set(wanted.sampler.choose_files()))
+    return None if ledger == past.ledger else Plan(None, state.last, ledger)
 
 
 def _new_files(wanted: Wanted, past: _Past, is_vouched: bool) -> Plan:
