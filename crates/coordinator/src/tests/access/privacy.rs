@@ -37,10 +37,10 @@ fn a_user_is_told_that_a_workspace_is_of_a_newer_format_and_not_that_it_is_damag
     let (mut world, mut ada, _) = shared_workspace();
     world.call(&mut ada, Request::Save).unwrap();
     let manifests = world.store.values_mut().filter(|bytes| bytes.starts_with(b"stepwise manifest "));
-    manifests.for_each(|bytes| bytes["stepwise manifest ".len()] = b'9');
+    manifests.for_each(|bytes| bytes.insert("stepwise manifest ".len(), b'9'));
     lose_log_and_agents(&mut world);
     let Err(Error::Checkpoint(refusal)) = open_as(&mut world, Some("ada"), None) else { panic!() };
-    assert!(refusal.contains("in version 9 of the format") && !refusal.contains("damaged"), "{refusal}");
+    assert!(refusal.contains("in version 97 of the format") && !refusal.contains("damaged"), "{refusal}");
 }
 
 #[test]
