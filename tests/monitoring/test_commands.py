@@ -45,6 +45,13 @@ def test_trace_writes_a_timeline_and_prints_the_critical_path(cluster, tmp_path)
         event.get("args", {}).get("step") == found["step"]
         for event in json.loads(file.read_text())["traceEvents"]
     )
+    phases = {phase["name"]: phase for phase in found["phases"]}
+    assert {"values from shards have come", "replicas end", "shards have written"} <= set(phases)
+    assert all(it["half_ms"] <= it["p90_ms"] <= it["last_ms"] for it in phases.values())
+    assert phases["replicas end"]["last_ms"] == pytest.approx(found["step_ms"])
+    assert sum(it["steps"] for it in phases["replicas end"]["last_machines"]) == found["steps"] == 3
+    assert [sum(it["share"] for it in group["shares"]) for group in found["time"]] == pytest.approx([1, 1])
+    assert found["requests"]["latency"]["typical_ms"] > 0
     assert "critical path of step" in output(cluster, "trace", "-o", file)
 
     refused = subprocess.run(command(cluster, "trace", "nihgt"), text=True, capture_output=True)

@@ -57,6 +57,8 @@ def test_it_answers_its_four_questions_while_a_machine_and_then_the_leader_die(p
 
         page.click("#trace")
         expect(page.locator(".stop", has_text="parameter-").first).to_be_visible()
+        expect(page.locator(".phases")).to_contain_text("shards have written")
+        expect(page.locator(".time").first).to_contain_text(re.compile(r"waiting[\d.]+%"))
         page.locator(".lanes canvas").click(position={"x": 200, "y": 5})
         expect(page.locator(".lanes h3")).to_contain_text("All machines")
 

@@ -12,6 +12,7 @@ const FILES: &[(&str, &str)] = files![
     "dom.js",
     "format.js",
     "machines.js",
+    "phases.js",
     "placement.js",
     "schedule.js",
     "slow.js",

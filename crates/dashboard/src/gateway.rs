@@ -27,7 +27,7 @@ const READINESS_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a master has to answer one of the page's ordinary requests.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a master has to answer a request for a trace, and the longest that a connection to it lasts.
-const TRACE_PATIENCE: Duration = Duration::from_secs(60);
+const TRACE_PATIENCE: Duration = Duration::from_secs(600);
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 

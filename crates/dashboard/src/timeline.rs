@@ -1,7 +1,8 @@
-//! A trace, cut down to what the page draws: the last step's critical path, and all the work beside it.
+//! A trace, cut down to what the page draws: its table, the last step's critical path, and all the work beside it.
 
 use serde::Serialize;
 use stepwise_program::Place;
+use stepwise_trace::breakdown::Breakdown;
 use stepwise_trace::{Stop, Timeline, Trace};
 
 /// Neighbouring spans are merged until there are at most about this many in all.
@@ -15,6 +16,7 @@ pub struct View {
     /// Each with the position of its lane.
     stops: Vec<(usize, Stop)>,
     lanes: Vec<Lane>,
+    breakdown: Option<Breakdown>,
 }
 
 /// One process. An agent comes just before its tasks.
@@ -32,6 +34,7 @@ pub fn view(mut trace: Trace) -> Option<View> {
     trace.align_clocks();
     trace.timelines.sort_by_key(|(_, it)| (it.place.machine(), matches!(it.place, Place::Task(_)), it.place));
     let (step, stops) = trace.stops()?;
+    let breakdown = trace.breakdown();
     let origin = stops.first()?.departure();
     let duration = stops.last()?.end - origin;
     let grain = duration / (SPANS / trace.timelines.len()).max(1) as i64;
@@ -43,7 +46,7 @@ pub fn view(mut trace: Trace) -> Option<View> {
     let shift =
         |stop: Stop| (stop.timeline, Stop { start: stop.start - origin, end: stop.end - origin, ..stop });
     let stops = stops.into_iter().map(shift).collect();
-    Some(View { step, duration, stops, lanes: trace.timelines.into_iter().map(lane).collect() })
+    Some(View { step, duration, stops, lanes: trace.timelines.into_iter().map(lane).collect(), breakdown })
 }
 
 /// A span that ends within `grain` of the start of the one before joins it.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
 use stepwise_fabric::remote::{LinkDelay, Mesh, MeshEvent};
-use stepwise_program::{MachineId, TaskSpec};
+use stepwise_program::{MachineId, Place, TaskSpec};
 use stepwise_protocol::Slack;
 use stepwise_protocol::control::{Command, DelaySource, Health, Join, Report};
 use stepwise_trace::lateness;
@@ -365,7 +365,12 @@ impl AgentProcess {
                 self.delays.note_sent(*task, message);
             }
             match output {
-                AgentOutput::Leader(report) => {
+                AgentOutput::Leader(mut report) => {
+                    if let Report::Timeline(_, _, timeline) = &mut report
+                        && matches!(timeline.place, Place::Agent(_))
+                    {
+                        timeline.cores = self.steal.ticks_during(timeline);
+                    }
                     if let Report::Backlog(_, backlog) = report
                         && self.notice.note_backlog(backlog)
                     {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use stepwise_graph::NodeId;
 use stepwise_program::Place;
-use stepwise_trace::{Cause, Span, Timeline, Trace};
+use stepwise_trace::{Role, Span, Timeline, Trace};
 
 use crate::{Channel, Observation, Timing, quantile};
 
@@ -37,7 +37,7 @@ impl Observation {
 }
 
 fn timings(timeline: &Timeline) -> impl Iterator<Item = Timing> {
-    let is_work = |span: &&Span| span.sent.is_none() && !matches!(span.cause, Cause::Transfer(_));
+    let is_work = |span: &&Span| !matches!(timeline.role(span), Role::Transfer | Role::Data);
     let mut totals: BTreeMap<(NodeId, u32), BTreeMap<u64, f64>> = BTreeMap::new();
     for span in timeline.spans.iter().filter(is_work) {
         *totals.entry((span.node, span.label)).or_default().entry(span.step).or_default() +=

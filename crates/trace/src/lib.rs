@@ -1,21 +1,26 @@
 //! What every process did in a few steps, and which of it the steps were waiting for.
 
+pub mod breakdown;
 mod clocks;
 pub mod downtime;
 pub mod lag;
 pub mod lateness;
 mod path;
 mod perfetto;
+mod role;
 mod stops;
 mod summary;
+mod usage;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 pub use path::Leg;
+pub use role::Role;
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{NodeId, Origin};
 use stepwise_program::{EdgeId, Place};
 pub use stops::Stop;
+pub use usage::{CoreTicks, Requests, Spread};
 
 /// A few consecutive steps of one workspace.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +31,15 @@ pub struct Trace {
     pub steps: BTreeMap<u64, Vec<Origin>>,
     /// The steps that did not commit, and what happened to each instead. Their timelines may stop short.
     pub uncommitted: BTreeMap<u64, String>,
+    /// For each step, the nodes that are inside replicas.
+    #[serde(default)]
+    pub replicated: BTreeMap<u64, BTreeSet<NodeId>>,
+    /// The processes that did not answer.
+    #[serde(default)]
+    pub silent: Vec<String>,
+    /// The steps before it or, if there were none, its own.
+    #[serde(default)]
+    pub requests: Requests,
 }
 
 /// What one process did.
@@ -39,6 +53,32 @@ pub struct Timeline {
     pub spans: Vec<Span>,
     /// Its reads and writes of rows by their ids.
     pub touches: Vec<Touch>,
+    /// The role that goes with each label.
+    #[serde(default)]
+    pub roles: Vec<Role>,
+    /// Each step, and when its launch came.
+    #[serde(default)]
+    pub launches: Vec<(u64, i64)>,
+    /// For an agent, what its host's cores did meanwhile.
+    #[serde(default)]
+    pub cores: Option<CoreTicks>,
+}
+
+impl Timeline {
+    /// That of a process that has done nothing.
+    pub fn new(place: Place) -> Self {
+        let (labels, spans, touches, roles, launches) = Default::default();
+        Self { place, labels, spans, touches, roles, launches, cores: None }
+    }
+
+    /// What one of its spans is for. A worker of an older release tells only which are transfers.
+    pub fn role(&self, span: &Span) -> Role {
+        match self.roles.get(span.label as usize) {
+            Some(&role) => role,
+            None if span.sent.is_some() || matches!(span.cause, Cause::Transfer(_)) => Role::Transfer,
+            None => Role::Operation,
+        }
+    }
 }
 
 /// Some rows of one shard, which one instruction read or wrote.
@@ -96,6 +136,26 @@ impl Trace {
     /// A span's name.
     pub fn label(&self, id: SpanId) -> &str {
         self.timelines[id.0].1.labels.get(self.span(id).label as usize).map_or("?", String::as_str)
+    }
+
+    /// What a span is for.
+    pub fn role(&self, id: SpanId) -> Role {
+        self.timelines[id.0].1.role(self.span(id))
+    }
+
+    fn is_replicated_operation(&self, id: SpanId) -> bool {
+        let span = self.span(id);
+        self.role(id) == Role::Operation
+            && self.replicated.get(&span.step).is_some_and(|nodes| nodes.contains(&span.node))
+    }
+
+    /// The span that one waited for last, given [`Self::senders`].
+    fn cause(&self, id: SpanId, senders: &HashMap<SpanId, SpanId>) -> Option<SpanId> {
+        match self.span(id).cause {
+            Cause::Span(earlier) => Some((id.0, earlier as usize)).filter(|earlier| earlier.1 < id.1),
+            Cause::Transfer(_) => senders.get(&id).copied(),
+            Cause::Launch => None,
+        }
     }
 
     /// The user's line behind a span.

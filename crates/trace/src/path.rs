@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::{Cause, SpanId, Trace};
+use crate::{SpanId, Trace};
 
 /// One instruction on a critical path.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -18,10 +18,7 @@ impl Trace {
     /// long as their writes were what was awaited.
     pub fn critical_path(&self, step: u64) -> Vec<Leg> {
         let senders = self.senders();
-        let cause = |&id: &SpanId| match self.span(id).cause {
-            Cause::Span(earlier) if (earlier as usize) < id.1 => Some((id.0, earlier as usize)),
-            _ => senders.get(&id).copied(),
-        };
+        let cause = |&id: &SpanId| self.cause(id, &senders);
         let last = self.spans().filter(|(_, span)| span.step == step).max_by_key(|(_, span)| span.end);
         let path = std::iter::successors(last.map(|(id, _)| id), cause);
         let leg = |span| {

@@ -4,21 +4,21 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use crate::Trace;
+use crate::usage::millis;
 
 /// How many of a critical path's last stops a trace's summary prints.
 const MOST_STOPS: usize = 40;
 /// How many of the costliest kinds of instruction a trace's summary prints.
 const MOST_KINDS: usize = 12;
 
-fn millis(nanos: i64) -> f64 {
-    nanos as f64 / 1e6
-}
-
 impl Trace {
-    /// What the last step waited for, stop by stop, and where all the processes' time went.
+    /// The table of phases, what the last step waited for, and which instructions took longest.
     pub fn summary(&self) -> String {
         let mut text =
             String::from_iter(self.uncommitted.iter().map(|(step, fate)| format!("Step {step} {fate}\n")));
+        if !self.silent.is_empty() {
+            let _ = writeln!(text, "These did not answer, and are left out: {}", self.silent.join(", "));
+        }
         let Some((step, stops)) = self.stops() else {
             return if text.is_empty() {
                 "No step ran while the trace was being taken.\n".into()
@@ -26,6 +26,7 @@ impl Trace {
                 text
             };
         };
+        text.extend(self.breakdown().map(|table| table.to_string()));
         let caveat = if self.uncommitted.contains_key(&step) { " as far as it got" } else { "" };
         let _ = writeln!(text, "The critical path of step {step}{caveat}, in ms:");
         text += "      at  transit   queued   worked  process: its longest instruction\n";

@@ -132,7 +132,7 @@ class RemoteSession(Session):
         return control.status(self._connection)
 
     def trace(self, steps: int = 3) -> Future[Trace]:
-        """Traces the workspace's next steps on every process, whoever submits them, waiting up to 10 s."""
+        """Traces the workspace's next steps, whoever submits them, unless none comes in 10 s."""
         return control.start_trace(self._connection, steps)
 
     def slow_steps(self, count: int = 10, seconds: float = 3600) -> list[SlowStep]:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 @dataclass(frozen=True)
 class Trace:
-    """Print it to see what the last step was waiting for. Make one with `session.trace`."""
+    """Print it to see where the steps' time went. Make one with `session.trace`."""
 
     summary: str
     perfetto: str = field(repr=False)

@@ -64,10 +64,13 @@ def speed(record: Record, opened: float) -> dict[str, Any]:
     seconds = times[-1] - record.began
     steps = sum(report.steps for report in record.reports)
     p50, p99 = np.percentile([1000 * seen.result.seconds for seen in record.seen], [50, 99])
+    gaps = np.percentile(1000 * np.diff(times), [50, 99]).round(2).tolist() if len(times) > 1 else [None] * 2
     return {
         "steps_per_minute": round(60 * steps / seconds, 1),
         "p50_ms": round(p50, 2),
         "p99_ms": round(p99, 2),
+        "gap_p50_ms": gaps[0],
+        "gap_p99_ms": gaps[1],
         "longest_pause_s": round(np.diff(times).max(initial=0.0), 3),
         "longest_pauses": _longest_pauses(times - record.began),
         "seconds_to_first_step": round(times[0] - opened, 3),

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use clap::Args;
-use serde_json::json;
+use serde_json::{Value, json};
 use stepwise_client::session::Limits;
 use stepwise_client::{Client, Config};
 use stepwise_dashboard::gateway::Gateway;
@@ -19,6 +19,7 @@ const TRACE_EXAMPLES: &str = "\
 Examples:
   stepwise trace
   stepwise trace night --steps 8 --output night.json
+  stepwise trace night --json | jq '.phases[] | [.name, .half_ms, .p90_ms, .last_ms]'
   stepwise trace night --json | jq '.critical_path | max_by(.worked)'";
 
 const SLOW_STEPS_EXAMPLES: &str = "\
@@ -64,7 +65,10 @@ impl TraceSteps {
         std::fs::write(&self.output, trace.to_perfetto()).with_context(|| format!("cannot write {file}"))?;
         if self.target.json {
             let file = file.to_string();
-            let object = json!({"workspace": workspace, "step": step, "file": file, "critical_path": stops});
+            let mut object = json!({"workspace": workspace, "step": step, "file": file, "critical_path": stops, "silent": trace.silent, "uncommitted": trace.uncommitted});
+            if let (Some(object), Value::Object(table)) = (object.as_object_mut(), json!(trace.breakdown())) {
+                object.extend(table);
+            }
             return show(format!("{object}\n"));
         }
         show(format!("{}Wrote {file}, which Perfetto opens.\n", trace.summary()))

@@ -36,6 +36,7 @@ impl Monitor {
 
     pub fn tick(&mut self, cx: &Context, has_pending_steps: bool) {
         self.meter.tick(cx.now);
+        self.tracing.iter_mut().for_each(|tracing| tracing.has_pending_steps = has_pending_steps);
         self.slow_steps.tick(cx, &cx.metadata(self.id).name, has_pending_steps);
     }
 
@@ -59,7 +60,7 @@ impl Monitor {
         fetch: impl Fn(usize) -> Option<&'a Tensor>,
     ) {
         self.meter.outcomes.note_commit(cx.now, key, step, fetch);
-        self.meter.latency.record(cx.now - times.arrived);
+        self.meter.note_commit(times.arrived, cx.now);
         self.slow_steps.note_recorded(cx.out.position(), cx.state(self.id).change_count, times);
     }
 

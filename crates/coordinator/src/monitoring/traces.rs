@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use stepwise_graph::{GraphError, Step};
+use stepwise_graph::{GraphError, NodeId, Step};
 use stepwise_program::{MachineId, Place};
 use stepwise_protocol::client::{Error, Reply};
 use stepwise_protocol::control::Command;
-use stepwise_protocol::{PlanId, StepKey, TraceId};
+use stepwise_protocol::{PlanId, StepKey, Ticket, TraceId};
 use stepwise_trace::{Timeline, Trace};
 
 use super::Monitor;
@@ -20,10 +20,10 @@ const MOST_STEPS: u32 = 32;
 /// A trace takes no further step once the lines of its steps' operations come to this much.
 const MOST_ORIGIN_BYTES: usize = 32 << 20;
 const UNFINISHED: &str = "did not commit during the trace: it was cancelled, interrupted or still running.";
-/// How long a trace waits for its steps, and then for its timelines. After that it makes do with what it has.
+/// How long a trace waits for a step to be submitted, and then for its next timeline. After that it makes do with what it has.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// No one waits for a review, and steps that are only half over would understate the very load that is delaying them.
-const REVIEW_PATIENCE: Duration = Duration::from_secs(60);
+/// How long it waits while steps are under way. A client's trace counts that from the latest commit, so steps may take any time from launch to commit.
+const STEP_PATIENCE: Duration = Duration::from_secs(60);
 
 /// The steps in a review. With three, the median leaves out an interruption.
 pub const REVIEWED_STEPS: u32 = 3;
@@ -53,13 +53,25 @@ pub(super) struct Tracing {
     places: BTreeSet<Place>,
     gathering: bool,
     since: Duration,
+    pub(super) has_pending_steps: bool,
     trace: Trace,
 }
 
 impl Tracing {
     fn new(cx: &mut Context, purpose: Purpose, launches: u32) -> Self {
         let (id, places, trace) = (TraceId(cx.fresh_id()), BTreeSet::new(), Trace::default());
-        Self { id, purpose, launches, attempts: Vec::new(), places, gathering: false, since: cx.now, trace }
+        let (attempts, gathering, has_pending_steps) = Default::default();
+        Self { id, purpose, launches, attempts, places, gathering, since: cx.now, has_pending_steps, trace }
+    }
+
+    /// Later steps do not count, or they would keep the trace open for good behind one that they overtake.
+    fn note_outcome(&mut self, ticket: Ticket, now: Duration) {
+        if self.caller().is_some()
+            && !self.gathering
+            && ticket <= self.attempts.last().map_or(ticket, |it| it.ticket)
+        {
+            self.since = now;
+        }
     }
 
     fn caller(&self) -> Option<Caller> {
@@ -104,7 +116,8 @@ impl Monitor {
         if self.caller().is_some() {
             return Err(Error::Overloaded("the workspace is being traced already".into()));
         }
-        self.tracing = Some(Tracing::new(cx, Purpose::Request(caller), steps));
+        self.tracing.insert(Tracing::new(cx, Purpose::Request(caller), steps)).trace.requests =
+            self.meter.requests();
         Ok(())
     }
 
@@ -140,6 +153,11 @@ impl Monitor {
             Purpose::Review(..) | Purpose::Heat(..) => return None,
         };
         tracing.launches -= 1;
+        if tracing.caller().is_some() {
+            let nodes = (0..).map(NodeId).zip(step.graph.nodes());
+            let replicated = nodes.filter(|(_, node)| node.replicas.is_some()).map(|(id, _)| id);
+            tracing.trace.replicated.insert(key.ticket.0, replicated.collect());
+        }
         let is_sampled = |place: &Place| (u64::from(place.machine().0) + tracing.id.0).is_multiple_of(stride);
         let is_for_heat = matches!(tracing.purpose, Purpose::Heat(..));
         tracing.places.extend(places.filter(is_sampled).filter(|it| !is_for_heat || is_holder(it.machine())));
@@ -154,8 +172,10 @@ impl Monitor {
     }
 
     /// Records how an attempt ended, if it is being traced.
-    pub fn note_traced_outcome(&mut self, key: StepKey, outcome: Result<(), &GraphError>) {
-        let Some(Tracing { trace, attempts, .. }) = &mut self.tracing else { return };
+    pub fn note_traced_outcome(&mut self, key: StepKey, outcome: Result<(), &GraphError>, now: Duration) {
+        let Some(tracing) = &mut self.tracing else { return };
+        tracing.note_outcome(key.ticket, now);
+        let Tracing { trace, attempts, .. } = tracing;
         if attempts.contains(&key) {
             match outcome {
                 Ok(()) => trace.uncommitted.remove(&key.ticket.0),
@@ -167,12 +187,8 @@ impl Monitor {
     pub fn timeline_arrived(&mut self, cx: &Context, id: TraceId, machine: MachineId, timeline: Timeline) {
         let Some(tracing) = self.tracing.as_mut().filter(|tracing| tracing.id == id) else { return };
         if timeline.place.machine() == machine && tracing.places.remove(&timeline.place) {
-            let entry = &cx.ledger.machines[machine.index()];
-            let task = match timeline.place {
-                Place::Task(task) => entry.tasks.get(usize::from(task.index)),
-                Place::Agent(_) => None,
-            };
-            tracing.trace.timelines.push((task.map_or(&entry.name, |task| &task.name).clone(), timeline));
+            tracing.since = cx.now;
+            tracing.trace.timelines.push((name_of(cx, timeline.place), timeline));
         }
     }
 
@@ -190,8 +206,10 @@ impl Monitor {
             self.tracing = None;
             return None;
         }
-        let is_review_running = tracing.caller().is_none() && tracing.launches == 0 && !tracing.gathering;
-        let overdue = cx.now - tracing.since >= if is_review_running { REVIEW_PATIENCE } else { PATIENCE };
+        let has_steps =
+            if tracing.caller().is_some() { tracing.has_pending_steps } else { tracing.launches == 0 };
+        let overdue =
+            cx.now - tracing.since >= if has_steps && !tracing.gathering { STEP_PATIENCE } else { PATIENCE };
         let all_over = tracing.launches == 0 && !tracing.attempts.iter().copied().any(is_running);
         if !tracing.gathering && (all_over || overdue) {
             (tracing.gathering, tracing.since) = (true, cx.now);
@@ -200,10 +218,16 @@ impl Monitor {
                 .into_iter()
                 .for_each(|machine| cx.command(machine, Command::SendTrace(self.id, tracing.id)));
         } else if tracing.gathering && (tracing.places.is_empty() || overdue) {
-            let Tracing { purpose, mut trace, .. } = self.tracing.take().expect("it was there");
+            let Tracing { purpose, mut trace, places, .. } = self.tracing.take().expect("it was there");
             trace.timelines.sort_by_key(|(_, timeline)| (timeline.place.machine(), timeline.place));
             match purpose {
-                Purpose::Request(caller) => cx.out.reply(caller, Ok(Reply::Traced(Box::new(trace)))),
+                Purpose::Request(caller) => {
+                    trace.silent = places.into_iter().map(|place| name_of(cx, place)).collect();
+                    if trace.requests.latency.is_none() {
+                        trace.requests = self.meter.requests();
+                    }
+                    cx.out.reply(caller, Ok(Reply::Traced(Box::new(trace))))
+                }
                 Purpose::Review(step, plan, _) => {
                     return Some(ReviewTrace { step, reviewed_plan: Some(plan), trace });
                 }
@@ -212,4 +236,13 @@ impl Monitor {
         }
         None
     }
+}
+
+fn name_of(cx: &Context, place: Place) -> String {
+    let entry = &cx.ledger.machines[place.machine().index()];
+    let task = match place {
+        Place::Task(task) => entry.tasks.get(usize::from(task.index)),
+        Place::Agent(_) => None,
+    };
+    task.map_or(&entry.name, |task| &task.name).clone()
 }

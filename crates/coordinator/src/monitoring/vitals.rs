@@ -6,6 +6,7 @@ use std::time::Duration;
 use stepwise_protocol::PlanId;
 use stepwise_protocol::client::WorkspaceStatus;
 use stepwise_protocol::watch::{Histogram, Vitals};
+use stepwise_trace::{Requests, Spread};
 
 use super::Monitor;
 use super::outcomes::OutcomeMeter;
@@ -15,6 +16,8 @@ use crate::context::Context;
 const MARK_EVERY: Duration = Duration::from_secs(1);
 /// How many samples of the count of committed steps a workspace's rate is taken over.
 const MARKS: usize = 10;
+/// Of how many of a workspace's latest steps a trace gives the typical one and the slowest.
+const TIMED_STEPS: usize = 1000;
 
 /// What has been counted in this term.
 #[derive(Debug, Default)]
@@ -23,9 +26,27 @@ pub(super) struct Meter {
     pub outcomes: OutcomeMeter,
     /// How many steps had committed at each of a few recent times.
     marks: VecDeque<(Duration, u64)>,
+    /// When each of the latest steps arrived and committed, in nanoseconds.
+    steps: VecDeque<(i64, i64)>,
 }
 
 impl Meter {
+    pub fn note_commit(&mut self, arrived: Duration, now: Duration) {
+        self.latency.record(now - arrived);
+        if self.steps.len() == TIMED_STEPS {
+            self.steps.pop_front();
+        }
+        self.steps.push_back((arrived.as_nanos() as i64, now.as_nanos() as i64));
+    }
+
+    pub fn requests(&self) -> Requests {
+        let pairs = self.steps.iter().zip(self.steps.iter().skip(1));
+        Requests {
+            latency: Spread::of(self.steps.iter().map(|(arrived, committed)| committed - arrived)),
+            commit_gaps: Spread::of(pairs.map(|(before, step)| step.1 - before.1)),
+        }
+    }
+
     pub fn tick(&mut self, now: Duration) {
         if self.marks.back().is_none_or(|&(at, _)| now - at >= MARK_EVERY) {
             self.marks.push_back((now, self.latency.count()));

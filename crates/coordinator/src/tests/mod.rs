@@ -54,6 +54,7 @@ mod starvation;
 mod store_shares;
 mod store_waits;
 mod tombstones;
+mod traces;
 mod unconfirmed;
 mod undone_drops;
 mod upkeep;

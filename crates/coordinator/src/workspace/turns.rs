@@ -172,7 +172,7 @@ impl Workspace {
         self.accounts.note_commit(caller, cx.now);
         self.plans.provisional_mut().keep_those_of(cx, self.id, &planned.step);
         let times = StepTimes { number, root: route.root, arrived, launched, recorded: cx.now };
-        self.monitor.note_traced_outcome(key, Ok(()));
+        self.monitor.note_traced_outcome(key, Ok(()), cx.now);
         let fetch = |position: usize| match &parcel {
             Some(parcel) => parcel.items.get(position)?.value(),
             None => fetches.get(position),
@@ -258,7 +258,7 @@ impl Workspace {
         self.plans.forget_feeds(planned.fingerprint, feeds);
         let key = failed.key;
         let error = self.steps.fail(cx, failed);
-        self.monitor.note_traced_outcome(key, Err(&error));
+        self.monitor.note_traced_outcome(key, Err(&error), cx.now);
         self.monitor.note_failure(&error);
     }
 }

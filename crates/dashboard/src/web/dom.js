@@ -58,7 +58,7 @@ export function picture(height, draw) {
 }
 
 export async function ask(what, parameters = {}, method = "GET") {
-  const signal = AbortSignal.timeout(method === "GET" ? 15_000 : 70_000);
+  const signal = AbortSignal.timeout(method === "GET" ? 15_000 : 610_000);
   const options = { method, signal, headers: { "X-Stepwise": "1" } };
   const response = await fetch(`api/${what}?${new URLSearchParams(parameters)}`, options);
   if (!response.ok) throw new Error((await response.text()).trim());

@@ -2,6 +2,7 @@
 
 import { $, ask, colour, el, link, picture, pointer, withTip } from "./dom.js";
 import { byName, count, nanos, percent, plural, sum } from "./format.js";
+import { breakdown } from "./phases.js";
 
 const KINDS = { worked: "working", transit: "in transit", queued: "queued behind other work" };
 const [GUTTER, AXIS, TALLEST] = [96, 20, 360];
@@ -111,7 +112,7 @@ function show(trace) {
   stops.style.maxHeight = `${TALLEST + AXIS}px`;
   const path = el("div", el("h3", "The critical path", el("span.quiet", ` · ${plural(trace.stops.length, "stop")}`)), stops);
   $("traced").textContent = `Step ${count(trace.step)}: ${nanos(trace.duration)}, across ${count(trace.lanes.length)} processes`;
-  $("path").replaceChildren(shares(trace), el("div.halves", path, lanes(trace, el("div.lanes"))));
+  $("path").replaceChildren(...breakdown(trace.breakdown), shares(trace), el("div.halves", path, lanes(trace, el("div.lanes"))));
 }
 
 function say(text) {
@@ -123,7 +124,7 @@ export function offerTrace(name) {
   if (name === workspace) return;
   workspace = name;
   $("trace").disabled = !name;
-  say("Records the next few steps on every process, and follows the last one back through all that it waited for.");
+  say("Records the next few steps on every process, shows where their time goes, and follows the last one back through all that it waited for.");
 }
 
 $("trace").onclick = async () => {

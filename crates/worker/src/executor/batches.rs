@@ -68,6 +68,9 @@ impl Executor {
                     holder.receive(&outputs);
                 }
                 run.finish(id.instruction, outputs);
+                if let Some(trace) = run.trace {
+                    run.record(id.instruction, (trace, 0, self.recorder.now()), &mut self.recorder);
+                }
                 self.runs.wake(id.run_id);
                 None
             }

@@ -263,6 +263,7 @@ impl Executor {
         let Some(tables) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
         let (table, observation) = tables.choose(launch.trace.is_some());
         let now = self.recorder.now();
+        launch.trace.inspect(|&trace| self.recorder.note_launch(trace, key, now));
         let claim = self.schedule.claim(launch.plan, launch.priority, now);
         let mut run = Run::new(table.clone(), launch, claim, observation, feeds);
         run.holder = self.memory.as_mut().map(|memory| memory.holder_for(launch));

@@ -6,7 +6,7 @@ use stepwise_graph::UpdateKind;
 use stepwise_program::{Action, EdgeId, Instruction, Place, Register, Slot};
 use stepwise_protocol::{ShardId, StepKey, TraceId};
 use stepwise_tensor::Tensor;
-use stepwise_trace::{Cause, Span, Timeline, Touch};
+use stepwise_trace::{Cause, Role, Span, Timeline, Touch};
 
 use super::perform::ShardVersion;
 
@@ -26,7 +26,8 @@ pub(super) struct Recorder {
 
 #[derive(Default)]
 struct Recording {
-    labels: Vec<&'static str>,
+    labels: Vec<(&'static str, Role)>,
+    launches: Vec<(u64, i64)>,
     spans: Vec<Span>,
     touches: Vec<Touch>,
     /// The span that filled each slot, and the one that wrote each version.
@@ -60,6 +61,11 @@ impl Recorder {
         }
     }
 
+    #[cold]
+    pub(super) fn note_launch(&mut self, trace: TraceId, key: StepKey, now: i64) {
+        self.with_room(trace).into_iter().for_each(|recording| recording.launches.push((key.ticket.0, now)));
+    }
+
     /// Notes which rows of a shard an instruction is about to read or write.
     pub(super) fn note_rows(&mut self, trace: TraceId, shard: ShardId, action: &Action, inputs: &[Tensor]) {
         let Some(recording) = self.with_room(trace) else { return };
@@ -82,8 +88,10 @@ impl Recorder {
     }
 
     pub(super) fn take(&mut self, trace: TraceId, place: Place) -> Timeline {
-        let Recording { labels, spans, touches, .. } = self.recordings.remove(&trace).unwrap_or_default();
-        Timeline { place, labels: labels.into_iter().map(String::from).collect(), spans, touches }
+        let Recording { labels, launches, spans, touches, .. } =
+            self.recordings.remove(&trace).unwrap_or_default();
+        let (labels, roles) = labels.into_iter().map(|(label, role)| (label.to_owned(), role)).unzip();
+        Timeline { place, labels, spans, touches, roles, launches, cores: None }
     }
 
     pub(super) fn clear(&mut self) {
@@ -115,16 +123,29 @@ impl Recording {
         let fillers = inputs.iter().chain(after).filter_map(|&slot| self.fillers.get(&(key, slot)));
         let keeper = match (action, recalled) {
             (Action::Recall { register, .. }, Some(step)) => self.keepers.get(&(step, *register)),
+            (Action::Preview { register, steps_ahead }, _) => {
+                let later = self
+                    .keepers
+                    .range((key, *register)..)
+                    .filter(|((step, kept), _)| *step > key && kept == register);
+                later.map(|(_, span)| span).nth(*steps_ahead as usize - 1)
+            }
             _ => None,
         };
-        let last = fillers.chain(needed.and_then(|version| self.writers.get(&version))).chain(keeper).max();
+        // An early read may take an older version than the one that its launch names.
+        let writer = needed.and_then(|needed| {
+            let (&(workspace, shard, _), span) = self.writers.range(..=needed).next_back()?;
+            ((workspace, shard) == (needed.0, needed.1)).then_some(span)
+        });
+        let last = fillers.chain(writer).chain(keeper).max();
         let (cause, sent) = match (action, last.map_or(Cause::Launch, |&span| Cause::Span(span))) {
             (Action::Receive, _) => (Cause::Transfer(EdgeId(index)), None),
             (&Action::Send { to, edge }, cause) => (cause, Some((to, edge))),
             (_, cause) => (cause, None),
         };
-        let label = self.labels.iter().position(|&label| label == action.name()).unwrap_or_else(|| {
-            self.labels.push(action.name());
+        let kind = (action.name(), Role::of(action));
+        let label = self.labels.iter().position(|&label| label == kind).unwrap_or_else(|| {
+            self.labels.push(kind);
             self.labels.len() - 1
         });
         let (position, label, bytes) = (self.spans.len() as u32, label as u32, bytes as u64);

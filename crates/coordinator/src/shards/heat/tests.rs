@@ -165,7 +165,7 @@ fn is_plainly_hot(times: f64, step_bytes: &[u64], rows: [&[usize]; 2]) -> bool {
     };
     let spans: Vec<_> = (0..).zip(step_bytes).map(span).collect();
     let steps = spans.iter().map(|span| (span.step, Vec::new())).collect();
-    let timeline = Timeline { place: Place::Task(task(0)), labels: Vec::new(), spans, touches: Vec::new() };
+    let timeline = Timeline { spans, ..Timeline::new(Place::Task(task(0))) };
     load_sample.is_plainly_hot(
         LEAST,
         &Trace { timelines: vec![(String::new(), timeline)], steps, ..Trace::default() },
