@@ -10,4 +10,6 @@ The default already refuses to differentiate. To refuse `trainable=` too would e
 **Asking for the frozen weights.** We also considered a required `frozen=[...]`, which states a fact about the source where `True` states a wish. It would refuse the guide's own program and `examples/dlrm`,
 whose files cannot be told from one with a frozen weight. Each would then be mended by `frozen=[]`, which nothing could check either. So every rule either keeps this bug or stops every ordinary training of an ONNX file.
 
+**Taking the module beside the file.** `trainable=module` could read `requires_grad` and the hooks. But whoever has the module can use `sw.torch.load`, and whoever has only the file is left as before.
+
 **Test.** `test_a_frozen_weight_of_an_onnx_file_is_not_trained` in `tests/with_torch/test_open_bugs.py`.

@@ -1,6 +1,6 @@
 # A write through `.data` to a weight on the meta device can go unseen
 
-**Still open.** (wrong answer) If code that `sw.torch.load` cannot find writes through `.data` to a weight on the meta device, the table starts from its default values, as it would in PyTorch. Pass such an initialization as `init=`.
+**How it showed.** If code that `sw.torch.load` cannot find writes through `.data` to a weight on the meta device, the table starts from its default values, as it would in PyTorch. Pass such an initialization as `init=`.
 
 **Found** by the review of the project's records. **Cause.** The write leaves nothing behind: the module pickles to the same bytes without it. Only a refusal of every meta weight without `init=` would catch it, and that would refuse ordinary large models.
 
@@ -20,4 +20,9 @@
 The first two losses could be refused with more patches. The last cannot, short of refusing every meta module that has been pickled. And the watch would change PyTorch in every process that imports Stepwise,
 through an import hook. `.data` took 2.0 µs for 0.6, and a backward pass on the meta device after `weight.data.clamp_()` raised. It would break other code and leave the bug open, so it was left out.
 
-**Test.** `test_a_write_to_a_meta_weight_is_kept_or_refused` in `tests/with_torch/test_open_bugs.py`.
+**Fix.** Since `load` cannot tell, the program says. A meta weight takes its layer's default only with `reset_parameters=True`. That word is not needed for a weight that `init=` names,
+for a warm start that uses none of the default, nor for a TorchRec table, whose configuration is already a declaration: TorchRec's own sharding starts it from that too. A write that can be found is still refused, with or without the word.
+
+**Cost.** One argument, in a program that builds plain layers on the meta device and starts them cold. We know of no narrower refusal that is sound, for the reasons above.
+
+**Test.** `test_one_with_no_sign_of_such_a_write_takes_its_default_only_on_the_programs_word` and the test after it, in `tests/with_torch/test_modules.py`.

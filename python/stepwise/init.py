@@ -135,13 +135,20 @@ class Warm:
         names = (name, *aliases)
         if self.is_new(*names):
             return own
-        patterns = [it for it in names if it in self.moved]
-        patterns += [it for it in self.moved if any(_matches(each, it) for each in names)]
-        self._used_moves.update(patterns[:1])
-        rest = self.moved[patterns[0]] if patterns else None
+        rest = self._rest(names)
         if isinstance(rest, str) and rest == APPEND:
             rest = distribution_of(name, own)
         return Import(self.source, rest, self.state, warm=self, names=names)
+
+    def uses_own(self, *names: str) -> bool:
+        """Whether any values of the variable of these names come from its own initializer."""
+        return self.is_new(*names) or (isinstance(rest := self._rest(names), str) and rest == APPEND)
+
+    def _rest(self, names: tuple[str, ...]) -> Rest | None:
+        patterns = [it for it in names if it in self.moved]
+        patterns += [it for it in self.moved if any(_matches(each, it) for each in names)]
+        self._used_moves.update(patterns[:1])
+        return self.moved[patterns[0]] if patterns else None
 
     def is_new(self, *names: str) -> bool:
         """Whether the variable of these names starts from its own initializer."""

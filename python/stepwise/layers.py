@@ -41,7 +41,8 @@ def embedding_bag(
     """Pools the rows of `table` in each bag of ids. An empty bag gives zeroes.
 
     The bags are the last axis of `ids`. Or, with `lengths`, they lie end to end in a vector of ids. `weights`
-    has the shape of `ids` and scales each row.
+    has the shape of `ids` and scales each row. A mean then divides by the sum of the bag's weights, and gives
+    zeroes if that is 0.
 
     `parts` is for a table that is too large for one machine. It divides the rows into so many equal groups,
     and a bag's sum is that of its ids in the first group, plus that of its ids in the second, and so on. Each
@@ -55,9 +56,20 @@ def embedding_bag(
         sums = _sum_bags_in_parts(table, parts, indices(ids, "embedding_bag"), lengths, weights)
     if mode == "sum":
         return sums
+    if weights is not None:
+        dtype = sums.dtype if sums.dtype.kind == "f" else np.float64
+        totals = _total_weights(sw.broadcast_to(sw.asarray(weights, dtype), sw.shape(ids)), lengths)
+        return sums / _beside_rows(sw.where(totals == 0, math.inf, totals), table.ndim - 1)
     if lengths is None:
         return sums / sw.asarray(sw.size(ids, -1), sums.dtype).clip(1)
     return sums / _beside_rows(sw.asarray(lengths, sums.dtype).clip(1), table.ndim - 1)
+
+
+def _total_weights(weights: sw.Tensor, lengths: Any) -> sw.Tensor:
+    if lengths is None:
+        return weights.sum(-1)
+    count = sw.size(lengths, 0)
+    return sw.segment_sum(weights, sw.repeat(sw.arange(count), lengths), count)
 
 
 def _check_bags(id_axes: int, lengths: Any) -> None:

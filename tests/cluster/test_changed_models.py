@@ -331,11 +331,12 @@ def test_the_store_records_where_a_variable_came_from(tmp_path):
         assert new.variables()[0].provenance == ("old", source)
 
 
-def hashed_lookups(session, files, counts, rows=20, init=RANDOM):
+def hashed_lookups(session, files, counts, rows=20, init=RANDOM, says=False):
     """A count above zero is a hashed column's, one below zero is for `sw.hash`, and zero is no column."""
     pq.write_table(pa.table({"id": np.arange(64) * 977}), path := files / f"{session.workspace}.parquet")
     columns = {f"{at}": sw.data.hashed(abs(count), source="id") for at, count in enumerate(counts) if count}
     graph = sw.Graph()
+    graph.hashes_unchanged = says
     batch = sw.data.parquet(graph, secrets.token_hex(), path, columns | {"id": "int64"}, 64).batch()
     table = graph.variable("table", (rows, 2), init=init)
     ids = [batch[f"{at}"] if it > 0 else sw.hash(batch["id"]) % -it for at, it in enumerate(counts) if it]
@@ -442,7 +443,9 @@ def test_a_table_with_no_record_gets_one_though_its_source_has_gone(nights, file
     saved(old, (20, 2), "table")
     new.read(sw.Graph().variable("table", (20, 2), init=(init := sw.init.from_checkpoint(old.workspace))))
     old.drop_workspace()
-    hashed_lookups(new, files, [20], init=init)
+    with pytest.raises(sw.GraphError, match="hashes_unchanged"):
+        hashed_lookups(new, files, [20], init=init)
+    hashed_lookups(new, files, [20], init=init, says=True)
     with pytest.raises(sw.GraphError, match="its rows are for"):
         hashed_lookups(new, files, [19], init=init)
 

@@ -6,7 +6,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from known_issues import expect_fixed, known_issue
 
 import stepwise as sw
 
@@ -126,24 +125,62 @@ def test_nor_does_a_read_before_its_lookups_are_in_the_graph(nights, files, rest
     assert "t" not in [it.name for it in new.variables()]
 
 
-def test_the_first_record_of_an_older_table_is_warned_of(cluster):
+LOOKUPS = {
+    "hash": (lambda table, ids, n: table[sw.hash(ids) % n], "t/hashed"),
+    "remainder": (lambda table, ids, n: table[ids % n], "t/hashed"),
+    "mask": (lambda table, ids, n: table[ids & (n - 1)], "t/hashed"),
+    "floats": (lambda table, ids, n: table[(ids.astype("float64") % n).astype("int64")], "t/hashed"),
+    "one_hot": (lambda table, ids, n: sw.one_hot(ids % n, 20) @ table, "t/hashed"),
+    "earlier hash": (lambda table, ids, n: table[sw.hash(sw.hash(ids) % n) % 20], "t/hashed/earlier"),
+    "offset": (lambda table, ids, n: table[n + sw.hash(ids) % 3], "t/hashed/offsets-0"),
+}
+
+
+def night(session, how, count, init=None, trainable=True, says=False):
+    g = sw.Graph(init=init)
+    g.hashes_unchanged, table = says, g.variable("t", (20, 2), trainable=trainable)
+    rows = LOOKUPS[how][0](table, g.input("ids", 8, "int64"), count)
+    session.compile(rows, sw.optim.SGD().minimize(rows.sum()) if trainable else []).run(IDS)
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+@pytest.mark.parametrize(("how", "trainable"), [*((it, True) for it in LOOKUPS), ("hash", False)])
+def test_a_table_with_no_record_is_hashed_to_only_on_the_programs_word(cluster, how, trainable, is_warm):
+    name = f"unrecorded-{how}-{trainable}-{is_warm}"
+    with cluster.session(name) as old, cluster.session(name + "-warm" * is_warm) as new:
+        night(old, how, 16, trainable=trainable)
+        # Earlier releases kept no such record.
+        for info in old.variables():
+            if info.name.startswith(LOOKUPS[how][1]):
+                old._drop(info.name)
+        old.save()
+        options = {"init": sw.init.warm(name) if is_warm else None, "trainable": trainable}
+        for count in 8, 8, 16:
+            with pytest.raises(sw.GraphError, match=r"nothing records.*hashes_unchanged"):
+                night(new, how, count, **options)
+        night(new, how, 16, says=True, **options), night(new, how, 16, **options)
+        with pytest.raises(sw.GraphError, match="its rows are for"):
+            night(new, how, 8, says=True, **options)
+
+
+def test_nor_is_one_that_was_trained_on_plain_ids(cluster):
     with cluster.session("older") as old, cluster.session("older") as new:
         train(old, False)
-        with pytest.warns(UserWarning, match="nothing records how ids were hashed to 't'"):
+        with pytest.raises(sw.GraphError, match="nothing records how ids were hashed"):
             look_up(new, 16, shape=(16, 2))
 
 
-@known_issue("changed_remainder_passes_at_the_first_night_after_an_upgrade")
-def test_a_table_with_no_record_keeps_its_remainder():
-    with sw.serial() as session:
-        look_up(session, 20, ids=abs)
-        # The last release kept no record of it.
-        session._drop("t/hashed")
-        try:
-            look_up(session, 19, ids=abs)
-        except sw.GraphError:
-            return
-    expect_fixed(False, "another count was accepted")
+@pytest.mark.parametrize("first", ["written", "assigned", "made by another session"])
+def test_a_new_table_needs_no_word_whatever_comes_before_its_first_lookup(cluster, first):
+    with cluster.session(f"new-{first}") as session, cluster.session(f"new-{first}") as other:
+        table = sw.Graph().variable("t", (20, 2))
+        if first == "written":
+            session.write(table, 3)
+        elif first == "assigned":
+            session.compile(updates=table.assign(3)).run()
+        else:
+            other.compile(table)
+        night(session, "offset", 16)
 
 
 @pytest.mark.parametrize("name", [None, "latest"])

@@ -52,7 +52,9 @@ def test_it_is_refused_until_the_program_says_that_its_hash_is_unchanged(cluster
         ("0.2.0", lambda it: sw.hash(it).astype("float64").astype("int64") & 127),
     ],
 )
-def test_what_the_last_release_ran_without_a_record_needs_no_word(cluster, hashed):
+def test_so_is_what_a_later_release_ran_without_a_record(cluster, hashed):
     for workspace in "warm", "model":
-        with pytest.warns(UserWarning, match="nothing records"):
+        with pytest.raises(sw.GraphError, match=r"nothing records.*hashes_unchanged"):
             look_up(cluster.session(workspace), ROWS, hashed=hashed)
+        look_up(cluster.session(workspace), ROWS, says=True, hashed=hashed)
+        look_up(cluster.session(workspace), ROWS, hashed=hashed)

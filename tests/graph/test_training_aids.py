@@ -46,6 +46,17 @@ def test_embedding_bags_pool_and_keep_their_gradient_sparse():
     assert [x.ravel().tolist() for x in fetched] == [[4.5, 0, 8], [3], [6], [0, 3], [0.5, 1.5]]
 
 
+@pytest.mark.parametrize("parts", [1, 2])
+def test_a_weighted_mean_divides_by_the_total_weight(parts):
+    table = sw.Graph().variable("table", (4, 1), init=[[1], [2], [4], [8]], shards=2)
+    weights = table.graph.constant([3, 1, 5, 2, -2], "float32")
+    options = {"mode": "mean", "parts": parts}
+    ragged = sw.nn.embedding_bag(table, [1, 2, 0, 0, 3], [2, 1, 0, 2], weights=weights, **options)
+    even = sw.nn.embedding_bag(table, np.array([[0, 3], [1, 2]]), weights=[0.75, 0.25], **options)
+    fetched = evaluate([ragged, even, sw.grad(ragged.sum(), weights)], {})
+    assert [x.ravel().tolist() for x in fetched] == [[2.5, 1, 0, 0], [2.75, 2.5], [-0.125, 0.375, 0, 0, 0]]
+
+
 def test_dropout_differs_by_step_call_and_replica_and_by_nothing_else():
     g = sw.Graph()
     drop, x = (

@@ -73,7 +73,9 @@ def test_gradients_at_the_bounds_are_pytorchs(function):
 def test_the_padding_row_of_a_large_table_is_zero_in_its_checkpoint_and_in_a_warm_start():
     def rows(init=None):
         g, module = sw.Graph(), nn.Embedding(300_000, 4, padding_idx=-2, device="meta")
-        model = sw.torch.load(module, torch.zeros(2, dtype=torch.long), g, shards=2, init=init)
+        model = sw.torch.load(
+            module, torch.zeros(2, dtype=torch.long), g, shards=2, init=init, reset_parameters=True
+        )
         return model(g.constant([299_997, 299_998]))
 
     with sw.local(2, 1) as cluster:

@@ -88,11 +88,11 @@ def test_a_call_without_gradients_passes_none(block):
 def test_two_modules_do_not_share_weights_by_their_names(device):
     with torch.device(device):
         users, items = Ranker(), Ranker()
-    first = sw.torch.load(users, IDS, g := sw.Graph())
+    first = sw.torch.load(users, IDS, g := sw.Graph(), reset_parameters=True)
     run(first(IDS))
     with pytest.raises(sw.GraphError, match="different prefixes"):
         sw.torch.load(items, IDS, g)
-    run(first(IDS) + sw.torch.load(items, IDS, g, prefix="items.")(IDS))
+    run(first(IDS) + sw.torch.load(items, IDS, g, prefix="items.", reset_parameters=True)(IDS))
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
@@ -180,7 +180,7 @@ def test_a_parameter_that_is_replaced_is_followed_unless_that_ties_it():
 def test_a_module_from_the_meta_device_can_be_called_once_it_has_its_weights(assign):
     with torch.device("meta"):
         module = Ranker()
-    model = sw.torch.load(module, IDS, sw.Graph())
+    model = sw.torch.load(module, IDS, sw.Graph(), reset_parameters=True)
     with sw.serial() as session:
         (module if assign else module.to_empty(device="cpu")).load_state_dict(
             model.state_dict(session), assign=assign
@@ -246,7 +246,7 @@ def test_so_is_one_that_is_set_through_its_data():
 
 @pytest.mark.parametrize("device", ["meta", "cpu"])
 def test_one_that_to_empty_has_replaced_must_get_its_values_back(device):
-    model = sw.torch.load(module := Masked(device), x := torch.ones(3, 4), sw.Graph())
+    model = sw.torch.load(module := Masked(device), x := torch.ones(3, 4), sw.Graph(), reset_parameters=True)
     module.to_empty(device="cpu").load_state_dict(model.state_dict(session := sw.serial()))
     module.mask.fill_(7)
     with pytest.raises(sw.torch.UnsupportedModel, match="to_empty"):

@@ -1,6 +1,8 @@
 """A module means what it means in PyTorch, or is refused."""
 
+import contextlib
 import copy
+import functools
 import importlib
 import os
 import pickle
@@ -333,14 +335,17 @@ def test_a_table_of_100_gb_on_the_meta_device_loads_without_that_memory():
     assert max((v.size, v.shards) for v in model.parameters()) == (400_000_000 * 64, 80)
 
 
+load_reset = functools.partial(sw.torch.load, reset_parameters=True)
+
+
 def test_a_module_on_the_meta_device_starts_as_its_own_initialization_says():
     with torch.device("meta"):
         module = nn.Sequential(nn.Embedding(600_000, 4, padding_idx=2), nn.BatchNorm1d(4), nn.Linear(4, 400))
         module.scale = nn.Parameter(torch.ones(()))
     g, example = sw.Graph(), torch.zeros(3, dtype=torch.long, device="meta")
     with pytest.raises(sw.torch.UnsupportedModel, match="'scale' is on the meta device"):
-        sw.torch.load(module, example, g)
-    model = sw.torch.load(module, example, g, shards=2, init={"scale": 1}).eval()
+        load_reset(module, example, g)
+    model = load_reset(module, example, g, shards=2, init={"scale": 1}).eval()
     with sw.serial() as session:
         y = session.compile(model(g.constant([1, 2, 3]))).run().value
         state = model.state_dict(session)
@@ -375,8 +380,8 @@ ADJUSTMENTS = {
 def test_a_large_table_is_refused_if_its_shards_cannot_draw_what_its_initialization_ends_with(name):
     module, ids = Adjusted(600_000, ADJUSTMENTS[name]), torch.tensor([1, 2])
     with pytest.raises(sw.torch.UnsupportedModel, match="'weight' is on the meta device"):
-        sw.torch.load(module, ids, sw.Graph())
-    assert (run(sw.torch.load(module, ids, sw.Graph(), init={"weight": 3})(ids)) == 3).all()
+        load_reset(module, ids, sw.Graph())
+    assert (run(load_reset(module, ids, sw.Graph(), init={"weight": 3})(ids)) == 3).all()
 
 
 @pytest.mark.parametrize("padding", [0, -1])
@@ -388,7 +393,7 @@ def test_a_large_table_may_be_assigned_its_own_draw_and_count_its_padding_from_t
         self.float()
 
     ids = torch.tensor([1, padding % 600_000])
-    drawn, zeroed = run(sw.torch.load(Adjusted(600_000, adjust), ids, sw.Graph())(ids))
+    drawn, zeroed = run(load_reset(Adjusted(600_000, adjust), ids, sw.Graph())(ids))
     assert (drawn >= 2).all() and not zeroed.any()
 
 
@@ -398,16 +403,16 @@ def test_an_initialization_may_assign_to_the_data_of_a_sparse_tensor():
         self.links.data = self.links.data * 2
 
     ids = torch.tensor([1, 2])
-    assert run(sw.torch.load(Adjusted(9, adjust), ids, sw.Graph())(ids)).all()
+    assert run(load_reset(Adjusted(9, adjust), ids, sw.Graph())(ids)).all()
 
 
 def test_a_small_table_starts_as_its_initialization_ends_unless_that_replaces_it():
     ids = torch.arange(50)
     for name in ("truncated", "assigned to data"):
-        model = sw.torch.load(Adjusted(50, ADJUSTMENTS[name]), ids, sw.Graph())
+        model = load_reset(Adjusted(50, ADJUSTMENTS[name]), ids, sw.Graph())
         assert 0.007 < run(model(ids)).std() < 0.013
     with pytest.raises(sw.torch.UnsupportedModel, match="'weight' is on the meta device"):
-        sw.torch.load(Adjusted(50, ADJUSTMENTS["replaced"]), ids, sw.Graph())
+        load_reset(Adjusted(50, ADJUSTMENTS["replaced"]), ids, sw.Graph())
 
 
 def test_finding_a_tables_first_values_leaves_the_real_layers_beside_it_alone():
@@ -428,7 +433,7 @@ def test_finding_a_tables_first_values_leaves_the_real_layers_beside_it_alone():
 
     module, ids = Listed(), torch.tensor([1, 2])
     head = copy.deepcopy(module.head)
-    model = sw.torch.load(module, ids, sw.Graph())
+    model = load_reset(module, ids, sw.Graph())
     assert_same_state(module.head.state_dict(), head.state_dict())
     np.testing.assert_allclose(run(model(ids)), head(torch.ones(2, 4)).detach(), atol=1e-6)
 
@@ -444,7 +449,7 @@ def test_and_those_elsewhere_in_the_module(is_replaced):
     head, ids = nn.Linear(4, 2), torch.tensor([1, 2])
     module = nn.Sequential(Adjusted(9, adjust), head)
     before = copy.deepcopy(head.state_dict())
-    model = sw.torch.load(module, ids, sw.Graph())
+    model = load_reset(module, ids, sw.Graph())
     assert_same_state(head.state_dict(), before)
     np.testing.assert_array_equal(run(model.variables["1.weight"]), before["weight"])
 
@@ -455,7 +460,7 @@ def test_a_table_is_refused_if_its_initialization_ends_by_way_of_a_plain_list(ro
     module = Adjusted(rows, lambda _: [nn.init.ones_(it) for it in listed])
     listed.append(module.weight)
     with pytest.raises(sw.torch.UnsupportedModel, match="'weight' is on the meta device"):
-        sw.torch.load(module, torch.tensor([1, 2]), sw.Graph())
+        load_reset(module, torch.tensor([1, 2]), sw.Graph())
 
 
 @pytest.mark.parametrize("width", [3, 1100])
@@ -465,22 +470,20 @@ def test_a_parametrized_layer_on_the_meta_device_must_be_given_its_first_values(
     real, x = parametrize(nn.Linear(width, width)).eval(), torch.ones(2, width)
     module, state = copy.deepcopy(real).to("meta"), real.state_dict()
     with pytest.raises(sw.torch.UnsupportedModel, match=r"original0?' is on the meta device"):
-        sw.torch.load(module, x, sw.Graph())
-    model = sw.torch.load(module, x, sw.Graph(), init={key: it.numpy() for key, it in state.items()})
+        load_reset(module, x, sw.Graph())
+    model = load_reset(module, x, sw.Graph(), init={key: it.numpy() for key, it in state.items()})
     np.testing.assert_allclose(run(model(x)), real(x).detach(), atol=1e-4)
 
 
 def test_two_loads_of_a_module_on_the_meta_device_start_differently():
     module, x = nn.Linear(3, 3, device="meta"), torch.ones(2, 3)
-    assert not np.allclose(*(run(sw.torch.load(module, x, sw.Graph())(x)) for _ in range(2)))
+    assert not np.allclose(*(run(load_reset(module, x, sw.Graph())(x)) for _ in range(2)))
 
 
 def test_a_seed_decides_what_a_module_on_the_meta_device_starts_as():
     def seeded():
         torch.manual_seed(1)
-        return run(
-            sw.torch.load(nn.Linear(3, 3, device="meta"), torch.ones(2, 3), sw.Graph())(torch.ones(2, 3))
-        )
+        return run(load_reset(nn.Linear(3, 3, device="meta"), torch.ones(2, 3), sw.Graph())(torch.ones(2, 3)))
 
     np.testing.assert_array_equal(seeded(), seeded())
 
@@ -488,7 +491,7 @@ def test_a_seed_decides_what_a_module_on_the_meta_device_starts_as():
 def test_such_a_load_draws_what_building_the_module_on_the_cpu_does():
     module, x = nn.Linear(3, 3, bias=False, device="meta"), torch.ones(2, 3)
     before = torch.get_rng_state()
-    sw.torch.load(module, x, sw.Graph())
+    load_reset(module, x, sw.Graph())
     after = torch.get_rng_state()
     torch.set_rng_state(before)
     nn.Linear(3, 3, bias=False)
@@ -526,8 +529,8 @@ def initialized_from_outside():
 def test_a_table_that_other_code_has_initialized_does_not_start_as_its_layers_default(make):
     ids = torch.arange(500)
     with pytest.raises(sw.torch.UnsupportedModel, match=r"'table.weight' is on the meta device.*init="):
-        sw.torch.load(make(), ids, sw.Graph())
-    model = sw.torch.load(make(), ids, sw.Graph(), init={"table.weight": sw.init.normal(std=0.01)})
+        load_reset(make(), ids, sw.Graph())
+    model = load_reset(make(), ids, sw.Graph(), init={"table.weight": sw.init.normal(std=0.01)})
     assert 0.009 < run(model(ids)).std() < 0.011
 
 
@@ -538,8 +541,8 @@ def initialize_through_data(layer):
 def test_nor_does_one_that_the_program_initializes_through_data():
     table, ids = nn.Embedding(600_000, 4, device="meta").apply(initialize_through_data), torch.arange(500)
     with pytest.raises(sw.torch.UnsupportedModel, match=r"through .data at \S*test_modules.py:\d+.*init="):
-        sw.torch.load(table, ids, sw.Graph())
-    sw.torch.load(table, ids, sw.Graph(), init={"weight": sw.init.normal(std=0.01)})
+        load_reset(table, ids, sw.Graph())
+    load_reset(table, ids, sw.Graph(), init={"weight": sw.init.normal(std=0.01)})
 
 
 @pytest.fixture
@@ -547,12 +550,34 @@ def initialized_earlier():
     return nn.Embedding(600_000, 4, device="meta").apply(initialize_through_data)
 
 
-def test_one_with_no_sign_of_such_a_write_starts_as_pytorch_would_start_it(initialized_earlier):
+def test_one_with_no_sign_of_such_a_write_takes_its_default_only_on_the_programs_word(initialized_earlier):
     assert pickle.dumps(initialized_earlier) == pickle.dumps(nn.Embedding(600_000, 4, device="meta"))
     ids = torch.arange(5000)
-    rows = run(sw.torch.load(initialized_earlier, ids, sw.Graph())(ids))
+    with pytest.raises(
+        sw.torch.UnsupportedModel, match=r"\['weight'\] are on the meta.*reset_parameters=True"
+    ):
+        sw.torch.load(initialized_earlier, ids, sw.Graph())
+    rows = run(load_reset(initialized_earlier, ids, sw.Graph())(ids))
     _materialize_meta_module(initialized_earlier, torch.device("cpu"), set(), None)
     assert rows.std() == pytest.approx(initialized_earlier.weight.std().item(), rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("init", "is_refused"),
+    [
+        ({"weight": 7}, True),
+        ({"weight": 7, "bias": 0}, False),
+        (lambda _, own: own, True),
+        (sw.init.warm("monday"), False),
+        (sw.init.warm("monday", new=["bias"]), True),
+        (sw.init.warm("monday", moved={"weight": "append"}), True),
+    ],
+)
+def test_the_word_is_needed_just_where_some_of_the_default_would_be_used(init, is_refused):
+    module = pickle.loads(pickle.dumps(nn.Linear(4, 4, device="meta")))
+    refusal = pytest.raises(sw.torch.UnsupportedModel, match="reset_parameters=True")
+    with refusal if is_refused else contextlib.nullcontext():
+        sw.torch.load(module, torch.ones(2, 4), sw.Graph(), init=init)
 
 
 @pytest.mark.filterwarnings("ignore:.*deprecated")

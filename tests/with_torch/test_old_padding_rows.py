@@ -29,7 +29,9 @@ def make_table(session, init=None, decay=1.0, name="weight"):
 def load(init=None, kind=nn.Embedding, shape=SHAPE, device="meta"):
     """A model, and the sum of the magnitudes that it gives for a plain id and for the padding."""
     g, module = sw.Graph(), kind(*shape, padding_idx=3, device=device)
-    model = sw.torch.load(module, torch.zeros(2, 1, dtype=torch.long), g, init=init and {"weight": init})
+    model = sw.torch.load(
+        module, torch.zeros(2, 1, dtype=torch.long), g, init=init and {"weight": init}, reset_parameters=True
+    )
     return model, abs(model(g.constant([[2], [3]]))).reshape(2, -1).sum(1)
 
 

@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 import torch
-from idioms import Function, run
+from idioms import Function
 from known_issues import expect_fixed, known_issue
 from test_script_parts import X, reading_a_list
 from torch import nn
@@ -32,20 +32,6 @@ def test_a_frozen_weight_of_an_onnx_file_is_not_trained():
     expect_fixed(not model.variables["weight"].trainable, "it is trainable")
 
 
-@pytest.fixture
-def written_earlier():
-    module = nn.Embedding(8, 4, device="meta")
-    module.weight.data.fill_(7)
-    return module
-
-
-@known_issue("torch_write_to_a_meta_weight_from_elsewhere_is_lost")
-def test_a_write_to_a_meta_weight_is_kept_or_refused(written_earlier):
-    with contextlib.suppress(sw.torch.UnsupportedModel):
-        rows = run(sw.torch.load(written_earlier, torch.arange(8), sw.Graph())(torch.arange(8)))
-        expect_fixed((rows == 7).all(), "the table starts from its default values")
-
-
 @known_issue("torch_three_limits_of_tracing")
 def test_a_script_part_that_reads_a_list_loads():
     with contextlib.suppress(sw.torch.UnsupportedModel):
@@ -62,5 +48,5 @@ def test_a_loop_over_rows_takes_any_number():
 @known_issue("torch_three_limits_of_tracing")
 def test_a_load_from_the_meta_device_leaves_the_generator_alone():
     module, before = nn.Linear(4, 4, device="meta"), torch.get_rng_state()
-    sw.torch.load(module, X, sw.Graph())
+    sw.torch.load(module, X, sw.Graph(), reset_parameters=True)
     expect_fixed(torch.get_rng_state().equal(before), "the generator has advanced")

@@ -93,6 +93,6 @@ def test_a_module_that_has_no_miniature_is_compared_whole(monkeypatch, use):
     monkeypatch.setattr("stepwise.torch._verify.stand_ins._MOST_UNFOLDED", 1000)
     monkeypatch.setitem(LOOKUPS, "sized", lambda table, ids: use(table, ids) + table.weight.mean())
     ids, case = torch.arange(16).view(8, 2), (40_000, "meta", "sized", "nothing")
-    sw.torch.load(Scaled(*case, writes=False), ids, sw.Graph())
+    sw.torch.load(Scaled(*case, writes=False), ids, sw.Graph(), reset_parameters=True)
     with pytest.raises(sw.torch.UnsupportedModel, match="differs"):
         sw.torch.load(Scaled(*case, writes=True), ids, sw.Graph())

@@ -101,7 +101,12 @@ def test_what_pytorch_itself_does_otherwise_when_traced_is_no_difference(middle)
 def test_a_huge_table_may_be_used_whole():
     module = Function(lambda ids: (module.table(ids) @ module.table.weight.T).logsumexp(1))
     module.table = nn.Embedding(10**9, 16, device="meta")
-    assert sw.torch.load(module, torch.arange(64), sw.Graph(), shards=8).variables["table.weight"].shards == 8
+    assert (
+        sw.torch.load(module, torch.arange(64), sw.Graph(), shards=8, reset_parameters=True)
+        .variables["table.weight"]
+        .shards
+        == 8
+    )
 
 
 def test_one_that_pytorch_cannot_run_is_refused():
@@ -133,7 +138,7 @@ class Large(nn.Module):
 
 def test_its_tables_may_be_of_any_size():
     ids = torch.ones(5, 3, dtype=torch.int64)
-    sw.torch.load(Large(torch.tanh), ids, sw.Graph())
+    sw.torch.load(Large(torch.tanh), ids, sw.Graph(), reset_parameters=True)
     with pytest.raises(sw.torch.UnsupportedModel, match=DIFFERS):
         sw.torch.load(Large(lambda h: -h if is_traced(h) else h), ids, sw.Graph())
 

@@ -247,5 +247,7 @@ def test_a_model_with_a_huge_table_that_ends_in_a_bare_squeeze_takes_one_row():
 
     g, ids = sw.Graph(), torch.zeros(2, dtype=torch.long)
     module = Ranker(nn.Embedding(1 << 28, 8, device="meta"), nn.Dropout(0.0), nn.Linear(8, 1))
-    step = sw.serial().compile(sw.torch.load(module, ids, g)(g.input("ids", (None,), "int64")))
+    step = sw.serial().compile(
+        sw.torch.load(module, ids, g, reset_parameters=True)(g.input("ids", (None,), "int64"))
+    )
     np.testing.assert_allclose(step.run({"ids": [7]}).value, step.run({"ids": [7, 9]}).value[:1], atol=1e-6)

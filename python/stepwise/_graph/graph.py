@@ -70,7 +70,7 @@ class Graph:
             raise graph_error("Graph", f"init must be made by sw.init.warm, and is {init!r:.80}")
         self.copies = as_int(copies, "Graph", "copies", range(1, 3))
         self.hashes_unchanged = False
-        """Set it to say that tables from release 0.2, which recorded no hash, are hashed as before."""
+        """Set it to say that tables with no record of their hash are hashed as their rows were trained."""
         self._nodes = Nodes(self)
         self._warm_starts = WarmStarts(self, init)
         self._carried_bytes = 0

@@ -10,15 +10,15 @@ from __future__ import annotations
 
 import contextvars
 import hashlib
-import warnings
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
 from stepwise._graph.lock import exclusive
 from stepwise._graph.offsets import Offsets, refuse_other_offsets
-from stepwise._graph.origin import graph_error, user_line
+from stepwise._graph.origin import graph_error
 from stepwise._graph.tables import is_by_key
 from stepwise.errors import Denied, GraphError
 
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from stepwise._graph.variable import Variable
     from stepwise._session.base import Session
     from stepwise._session.built import BuiltStep
+    from stepwise._session.records import VariableInfo
     from stepwise._session.snapshot import Snapshot
 
 RECORD = "/hashed"
@@ -174,6 +175,17 @@ def hashes_in(record: np.ndarray, rows: int) -> list[Hash]:
     ]
 
 
+def note_found(session: Session, declared: Iterable[Variable]) -> None:
+    """Call it before a compile. Any of its weights may be looked up later, and is older if it exists now."""
+    found = session._notes.found
+    if new := [
+        it.name for it in declared if it.ndim and it._role in (None, "Weight") and it.name not in found
+    ]:
+        held = {it.name for it in session._catalog()}
+        for name in new:
+            found.setdefault(name, name in held)
+
+
 def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     """Refuses a step that hashes ids to a table otherwise than its rows were trained with."""
     graph = step.graph
@@ -207,34 +219,44 @@ def refuse_other_hashes(session: Session, step: BuiltStep, _: object) -> None:
     for name, recorded in _compare(session, graph, tables, held).items():
         if len(recorded) > 1:
             features |= _feature_records(tables[name].table)
-    if absent - held and not graph.hashes_unchanged:
-        _warn_of_trust(session, {name: tables[name] for name in sorted(absent - held)})
     try:
+        for name in sorted(absent - held):
+            _require_word(session, tables[name], name)
         if features:
             _compare(session, graph, features, held)
+        for name in sorted(earlier.keys() - held):
+            _require_word(session, earlier[name], name)
         if offsets:
-            refuse_other_offsets(session, offsets)
+            refuse_other_offsets(session, offsets, lambda name: _require_word(session, tables[name]))
     except GraphError:
-        # A step that is refused must leave no record of its new features, whose hashes may be wrong too.
+        # A step that is refused must leave no new record, since its hashes may be wrong.
         for info in session.variables():
-            if info.name in features and info.name not in held:
+            if info.name not in held and (info.name in features or _is_fresh(info, tables)):
                 session._drop(info.name)
         raise
 
 
-def _warn_of_trust(session: Session, made: dict[str, _Record]) -> None:
-    """Warns of those new records whose tables are older, so that nothing says how they were trained."""
-    began, notes = {info.name: info.provenance for info in session.variables()}, session._notes
-    for name, (table, hashes, *_) in made.items():
-        source, fit = began.get(table.name), table.graph._warm_starts.fit_of(table.name)
-        is_older = notes.found.get(table.name) or (source and source.workspace and "Moved" not in (fit or ()))
-        if hashes and is_older and not began.get(name) and notes.drops.isdisjoint([name, table.name]):
-            warnings.warn(
-                f"at {user_line()}: nothing records how ids were hashed to {table.name!r}, so its rows are "
-                f"taken to be for {' and '.join(map(str, hashes))}. If they were trained under another hash, "
-                f"drop {name!r} and go back to that one",
-                stacklevel=1,
-            )
+def _is_fresh(info: VariableInfo, tables: dict[str, _Record]) -> bool:
+    return info.name in tables and not info.provenance
+
+
+def _require_word(session: Session, wanted: _Record, name: str | None = None) -> None:
+    """Refuses the first record of a table that is older, unless the record of that `name` came with it."""
+    table, notes = wanted.table, session._notes
+    if table.graph.hashes_unchanged or not notes.drops.isdisjoint([table.name, table.name + RECORD]):
+        return
+    began = {info.name: info.provenance for info in session.variables()}
+    source, fit = began.get(table.name), table.graph._warm_starts.fit_of(table.name)
+    is_copy = source and source.workspace and "Moved" not in (fit or ())
+    is_older = is_copy or (notes.found.get(table.name) and session._history_after(0))
+    if wanted.hashes and is_older and not began.get(name or ""):
+        raise graph_error(
+            f"variable {table.name!r}",
+            f"nothing records how ids were {'hashed' if name else 'offset'} to its rows, and this step has "
+            f"{' and '.join(str(it._replace(buckets=it.buckets or len(table))) for it in wanted.hashes)}. "
+            "Under another hash nearly every id would get another's row. If every count and offset is what "
+            "its rows are for, set `graph.hashes_unchanged = True` before the compile, which records them",
+        )
 
 
 def _record_unreserved(session: Session, graph: Graph, absent: dict[str, _Record], held: set[str]) -> None:

@@ -13,7 +13,7 @@ import functools
 import itertools
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -127,8 +127,13 @@ def _by_column(ranges: list[Range]) -> list[tuple[int, int]]:
     return [it.rows for it in ranges for _ in range(min(it.last - it.first + 1, _MOST_COLUMNS))]
 
 
-def refuse_other_offsets(session: Session, wanted: Mapping[str, Offsets]) -> None:
-    """Given tables' offsets by the names of their records of hashes, which exist. It keeps any new ones."""
+def refuse_other_offsets(
+    session: Session, wanted: Mapping[str, Offsets], check_first: Callable[[str], None]
+) -> None:
+    """Given tables' offsets by the names of their records of hashes, which exist. It keeps any new ones.
+
+    `check_first` is given the name of each record that has no offsets yet, and may refuse to begin them.
+    """
     held = {info.name: info for info in session.variables()}
     # Another session may have dropped a record meanwhile.
     bare = held.keys() - {name.rpartition(_STEM)[0] for name in held}
@@ -146,6 +151,8 @@ def refuse_other_offsets(session: Session, wanted: Mapping[str, Offsets]) -> Non
     new = {}
     for record, kept in session._with_snapshot(read).items():
         if (own := wanted[record]).check([kept[it] for it in sorted(kept)], record):
+            if not kept:
+                check_first(record)
             name = f"{record}{_STEM}{max(kept, default=-1) + 1}"
             new[name] = len(own.ranges), np.array(own.ranges, np.int64), own.table
     _create(session, new)

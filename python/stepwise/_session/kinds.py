@@ -37,6 +37,7 @@ def refuse_other_kinds(session: Session, built: BuiltStep) -> None:
     """Refuses a step that would give a table's rows to other ids than they were trained for."""
     if (graph := built.graph) is None:
         return
+    hashed_tables.note_found(session, map(graph.variables.__getitem__, built.declared))
     operations = {name for name, _ in built.native.operations()}
     names = [it for it in built.declared if _is_table(graph.variables[it], operations)]
     if not (tables := [it for it in map(graph.variables.__getitem__, names) if it._role in (None, "Weight")]):
@@ -52,7 +53,6 @@ def refuse_other_kinds(session: Session, built: BuiltStep) -> None:
         return {}
 
     for table in tables:
-        session._notes.found.setdefault(table.name, table.name in held)
         source = {} if table.name in held else sources.get(table.name, {})
         problem = _in_workspace(table, held, bool(source))
         if not problem and (saved := source.get("Checkpoint")):
@@ -156,7 +156,7 @@ def _lacks_record(
     source: dict[str, Any],
     contents: Callable[..., dict[str, SavedVariable]],
 ) -> bool:
-    """Whether only the user knows a table's hash. One that `dd8ab6c7` left unrecorded needs no word."""
+    """Whether only the user knows a table's hash. This tells one of 0.2's before any variable is made."""
     graph, info, saved = table.graph, held.get(table.name), source.get("Checkpoint")
     if graph.hashes_unchanged or not table.trainable or table.name + hashed_tables.RECORD in held:
         return False

@@ -36,7 +36,7 @@ class Notes:
     row_state: set[str] = field(default_factory=set)
     """The state of tables by key that its steps declare."""
     found: dict[str, bool] = field(default_factory=dict)
-    """For each table that it has used, whether the workspace had that already."""
+    """For each weight that it has used, whether the workspace had that already."""
     refused: dict[str, int] = field(default_factory=dict)
     """For a loop's prefix, the generation of the last loss that undid steps which it cannot run again."""
     waived: dict[str, Loss] = field(default_factory=dict)

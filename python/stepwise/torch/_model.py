@@ -43,6 +43,7 @@ def load(
     keyed: Mapping[str, sw.Keyed] | None = None,
     prefix: str = "",
     seed: int = 0,
+    reset_parameters: bool = False,
 ) -> Model:
     """Turns a PyTorch module into a function of tensors that can be differentiated and replicated.
 
@@ -61,6 +62,9 @@ def load(
             Each starts with no keys. The example's ids are still row numbers.
         prefix: Goes before each variable's name, to keep two models apart in one workspace.
         seed: Selects the stream of dropout and other random operations.
+        reset_parameters: Says that weights on the meta device start as their layers' own initialization makes
+            them. They have no values that would show another, so without it they need `init`, unless they
+            are TorchRec's tables.
     """
     if not hasattr(module, "named_parameters"):
         raise graph_error(
@@ -71,7 +75,9 @@ def load(
             "torch.load", f"its third argument is the sw.Graph for the variables, not {graph!r:.80}"
         )
     with _TRACING:
-        return Model(module, example_inputs, graph, shards, init or {}, prefix, seed, keyed or {})
+        return Model(
+            module, example_inputs, graph, shards, init or {}, prefix, seed, keyed or {}, reset_parameters
+        )
 
 
 def operations() -> list[str]:
@@ -88,6 +94,15 @@ def create_the_rest(weights: list[sw.Variable], session: sw.Session, step: Built
         # An older checkpoint lacks them, and training from it needs none.
         with contextlib.suppress(sw.GraphError):
             session.compile([it[np.zeros(0, np.int64)] if it.ndim else it for it in missing])
+
+
+def _starts_as_its_own(names: list[str], prefix: str, init: Any, keyed: Mapping[str, sw.Keyed]) -> bool:
+    """Whether any of a weight's values may come from the module's own initialization."""
+    if not callable(init):
+        return init.keys().isdisjoint(names)
+    if isinstance(init, sw.init.Warm) and keyed.keys().isdisjoint(names):
+        return init.uses_own(*names, *(prefix + it for it in names))
+    return True
 
 
 def _without_gradient(x: Any) -> Any:
@@ -107,6 +122,7 @@ class Model:
         prefix: str,
         seed: int,
         keyed: Mapping[str, sw.Keyed],
+        resets: bool,
     ) -> None:
         from stepwise.torch._constants import Constants
         from stepwise.torch._half_tables import HalfTables
@@ -126,7 +142,7 @@ class Model:
             graph, {prefix + name: it.tensor for name, it in self._tracer.weights.items()}
         )
         with self._halves.widened():
-            self._declare(shards, init, prefix, keyed)
+            self._declare(shards, init, prefix, keyed, resets)
         self._tracer.note_memory()
         shapes = {name: tuple(it.tensor.shape) for it in self._tracer.weights.values() for name in it.names}
         self._by_key = _keyed.ByKey(self.keyed, shapes)
@@ -256,8 +272,9 @@ class Model:
         init: Mapping[str, Any] | Callable[[str, Any], Any],
         prefix: str,
         keyed: Mapping[str, sw.Keyed],
+        resets: bool,
     ) -> None:
-        from stepwise.torch._weights import dtype_name, first_values
+        from stepwise.torch._weights import dtype_name, first_values, is_configured
 
         weights, problems, declarations = self._tracer.weights, [], []
         counts = shards if isinstance(shards, Mapping) else dict.fromkeys(self._tracer.tables, shards)
@@ -273,8 +290,11 @@ class Model:
         }
         defaults, write = first_values(self._module, typed)
         doubt = f", since the write through .data at {write} is lost there" if write else ""
+        undeclared = []
         for name, (names, tensor, _) in weights.items():
             default = defaults.get(name)
+            if default is not None and tensor.is_meta and not (resets or is_configured(self._module, name)):
+                undeclared += [name] * _starts_as_its_own(names, prefix, init, keyed)
             if isinstance(init, sw.init.Warm):
                 first = init(name, default, *names, *(prefix + it for it in names))
                 first = keeping_padding(first, default, _keyed.paddings_of(self._module, names))
@@ -293,6 +313,11 @@ class Model:
             count = next((counts[it] for it in names if it in counts), 1)
             count = min(count, max(1, len(tensor) if tensor.ndim else 1))
             declarations.append((names, tensor, default, first, count))
+        if undeclared:
+            problems.append(
+                f"{undeclared!s:.300} are on the meta device, where a write through .data leaves no trace. "
+                "If they start as their layers' defaults, pass reset_parameters=True, and otherwise init="
+            )
         if problems:
             raise UnsupportedModel(problems)
         for names, tensor, default, first, count in declarations:

@@ -324,7 +324,7 @@ class Tracer:
         # The scratch graph is no part of any `sw.when` or `sw.replicate` that the call is in.
         problems = [*exported.problems, *contextvars.Context().run(self._untranslatable, program, specs)]
         inputs = inputs_to_run(program, arguments, specs, examples)
-        problems = problems or differences_when_run(self._module, exported, arguments, inputs)
+        problems = problems or differences_when_run(self._module, exported, inputs)
         if problems:
             raise UnsupportedModel(problems)
         exported = exported._replace(transcript=())

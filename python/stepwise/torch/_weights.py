@@ -164,10 +164,11 @@ def first_value(
             reset(twin)
             if strict and not recorder.watches((twin._parameters | twin._buffers).get(attribute)):
                 return None
-    # TorchRec leaves a table on the meta device as its layer made it, with one write.
-    if strict and is_initialized_elsewhere(
-        module, path, tensor, 1 if initialize else recorder.tensor._version
-    ):
+    own = recorder.tensor._version
+    if initialize:
+        # The layer writes once. On the meta device, only a collection for sequences goes on to initialize it.
+        own = 1 + own * isinstance(owner, torch.nn.Embedding)
+    if strict and is_initialized_elsewhere(module, path, tensor, own):
         return None
     writes = [it for it in recorder.writes if strict or it.op is not None]
     if not writes or writes[-1].op is None:
@@ -203,6 +204,11 @@ def _with_scratch_weights(owner: torch.nn.Module, attribute: str, tensor: torch.
         name: child and _with_scratch_weights(child, "", tensor) for name, child in owner._modules.items()
     }
     return twin
+
+
+def is_configured(module: torch.nn.Module, name: str) -> bool:
+    """Whether it is a table whose TorchRec configuration declares how it starts."""
+    return _torchrec_initializer(module, name.rpartition(".")[0]) is not None
 
 
 def _torchrec_initializer(module: torch.nn.Module, path: str) -> Any:

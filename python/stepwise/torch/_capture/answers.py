@@ -12,7 +12,9 @@ from typing import Any
 
 import torch
 from torch._subclasses.fake_tensor import is_fake
+from torch.fx._symbolic_trace import is_fx_symbolic_tracing
 
+from stepwise.torch._capture.bags import counting_by_lengths
 from stepwise.torch._capture.frames import find_caller, module_of, package_of
 
 _REVIEWED = {
@@ -49,6 +51,8 @@ def pytorchs_answers() -> Iterator[None]:
         _answering(torch.compiler.is_compiling),
         _answering(torch.compiler.is_exporting),
         _answering(is_fake),
+        _answering(is_fx_symbolic_tracing),
+        counting_by_lengths(),
     ):
         yield
 

@@ -5,9 +5,12 @@ A TorchRec `JaggedTensor` is given as an `sw.Ragged`, and a `KeyedJaggedTensor` 
 
 from __future__ import annotations
 
+import copy
 import dataclasses
+import enum
 import inspect
-from collections.abc import Mapping, Sequence
+import operator
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -27,6 +30,16 @@ class Slot:
     position: int
 
 
+class Ready(enum.IntEnum):
+    """What a jagged tensor is given that TorchRec would work out, and that an edit would make stale."""
+
+    NOTHING = 0
+    COUNTS = 1
+    """How many values each key has, so that no length depends on the data."""
+    FEATURES = 2
+    """Those, and each feature apart with its offsets, so that a step need not join and split them."""
+
+
 @dataclasses.dataclass(frozen=True)
 class Jagged:
     """Stands for a jagged tensor of TorchRec. Each of its bags is values, lengths and perhaps weights."""
@@ -34,6 +47,9 @@ class Jagged:
     kind: type
     keys: tuple[str, ...] | None
     bags: tuple[tuple[Slot, ...], ...]
+    has_only_offsets: bool
+    """Whether the example was made from offsets, so that its lengths follow from those."""
+    ready: Ready = Ready.FEATURES
 
 
 @dataclasses.dataclass(frozen=True)
@@ -89,7 +105,8 @@ class Flattener:
         if _is_a(example, "KeyedJaggedTensor"):
             return self._keyed(value, example)
         if _is_a(example, "JaggedTensor"):
-            return Jagged(type(example), None, (self._bag(value, example),))
+            bags = (self._bag(value, example),)
+            return Jagged(type(example), None, bags, example.lengths_or_none() is None)
         if isinstance(value, sw.Tensor | np.ndarray | torch.Tensor):
             return self._slot(value, example)
         if dataclasses.is_dataclass(example) and not isinstance(value, tuple):
@@ -123,7 +140,8 @@ class Flattener:
             raise graph_error(
                 "PyTorch module", f"a KeyedJaggedTensor is given as a dict of an sw.Ragged for each of {keys}"
             )
-        return Jagged(type(example), keys, tuple(self._bag(value[key], examples[key]) for key in keys))
+        bags = tuple(self._bag(value[key], examples[key]) for key in keys)
+        return Jagged(type(example), keys, bags, example.lengths_or_none() is None)
 
     def _bag(self, value: Any, example: Any) -> tuple[Slot, ...]:
         parts, examples = _parts_of(value), _parts_of(example)
@@ -149,7 +167,14 @@ class Flattener:
 
 
 def _bags_of(keyed: Any) -> dict[str, Any]:
-    """A `KeyedJaggedTensor` by key. Its own `to_dict` would cache the answer in the user's object."""
+    """A `KeyedJaggedTensor` by key. It works on a copy, since the methods cache their answers."""
+    keyed = copy.copy(keyed)
+    if keyed.inverse_indices_or_none() is not None or len(set(keyed.stride_per_key())) > 1:
+        raise graph_error(
+            "PyTorch module",
+            "a KeyedJaggedTensor has a batch size for each key, or inverse_indices, and replicas divide "
+            "every key's examples alike. Give each example its own ids, or pass the features as tensors",
+        )
     lengths = keyed.lengths().view(len(keyed.keys()), -1)
     counts = (
         [len(part) for part in keyed.values().tensor_split(len(lengths))]
@@ -164,6 +189,7 @@ def _bags_of(keyed: Any) -> dict[str, Any]:
 def _parts_of(bag: Any) -> list[Any]:
     """Values, lengths and perhaps weights. Bags of one length may be given as the rows of a matrix."""
     if _is_a(bag, "JaggedTensor"):
+        bag = copy.copy(bag)
         return [bag.values(), bag.lengths(), *([] if bag.weights_or_none() is None else [bag.weights()])]
     if isinstance(bag, sw.Tensor):
         return [bag.ravel(), sw.full([sw.size(bag, 0)], sw.size(bag, 1) if bag.ndim > 1 else 1, "int64")]
@@ -178,25 +204,81 @@ def _like(sequence: Any, items: list[Any]) -> Any:
     return items if isinstance(sequence, list) else tuple(items)
 
 
-def rebuild(structure: Any, tensors: Sequence[Any]) -> Any:
-    """Puts tensors in the slots."""
+def rebuild(structure: Any, tensors: Sequence[Any], edits: Edits | None = None) -> Any:
+    """Puts tensors in the slots. It has `edits` watch the jagged tensors."""
     if isinstance(structure, Slot):
         return tensors[structure.position]
     if isinstance(structure, Jagged):
-        return _jagged(structure, rebuild(structure.bags, tensors))
+        make = _with_features if structure.ready is Ready.FEATURES else _plain
+        made = make(structure, rebuild(structure.bags, tensors))
+        if edits:
+            edits.watch(made, structure.ready)
+        return made
     if isinstance(structure, Record):
-        return structure.kind(**rebuild(structure.fields, tensors))
+        return structure.kind(**rebuild(structure.fields, tensors, edits))
     if isinstance(structure, dict):
-        return type(structure)({key: rebuild(value, tensors) for key, value in structure.items()})
+        return type(structure)({key: rebuild(value, tensors, edits) for key, value in structure.items()})
     if isinstance(structure, list | tuple):
-        return _like(structure, [rebuild(item, tensors) for item in structure])
+        return _like(structure, [rebuild(item, tensors, edits) for item in structure])
     return structure
 
 
-def call_module(module: torch.nn.Module, arguments: Any, tensors: Sequence[torch.Tensor]) -> Any:
+def call_module(
+    module: torch.nn.Module, arguments: Any, tensors: Sequence[torch.Tensor], edits: Edits | None = None
+) -> Any:
     """Calls it with those tensors in the slots of its named arguments."""
-    bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(arguments, tensors))
+    bound = inspect.BoundArguments(inspect.signature(module.forward), rebuild(arguments, tensors, edits))
     return module(*bound.args, **bound.kwargs)
+
+
+def with_ready(structure: Any, ready: Ready) -> Any:
+    """The same arguments, with jagged tensors that are given that much."""
+    if isinstance(structure, Jagged):
+        return dataclasses.replace(structure, ready=ready)
+    if isinstance(structure, Record):
+        return Record(structure.kind, with_ready(structure.fields, ready))
+    if isinstance(structure, dict):
+        return type(structure)({key: with_ready(value, ready) for key, value in structure.items()})
+    if isinstance(structure, list | tuple):
+        return _like(structure, [with_ready(item, ready) for item in structure])
+    return structure
+
+
+class Edits:
+    """Tells whether a module has changed a jagged tensor, in place or by assignment, under what was ready."""
+
+    def __init__(self) -> None:
+        self._tests: list[tuple[Ready, Callable[[], bool]]] = []
+
+    def watch(self, jagged: Any, ready: Ready) -> None:
+        """Call it before the module sees that."""
+        fields = {name: it for name, it in vars(jagged).items() if it is not None or name == "_weights"}
+        if ready is Ready.COUNTS:
+            fields = {name: it for name, it in fields.items() if name in ("_lengths", "_offsets")}
+        contents = {name: list(it) for name, it in fields.items() if isinstance(it, list)}
+        versions = [(it, it._version) for it in fields.values() if isinstance(it, torch.Tensor)]
+
+        def has_changed() -> bool:
+            now = vars(jagged)
+            # What was not given is computed when it is first asked for.
+            later = [now[it] for it in ("_lengths", "_offsets") if it not in fields and now[it] is not None]
+            return (
+                any(now.get(name) is not it for name, it in fields.items())
+                or any(not _are_identical(now[name], it) for name, it in contents.items())
+                or any(x._version != version for x, version in [*versions, *((x, 0) for x in later)])
+            )
+
+        self._tests.append((ready, has_changed))
+        for feature in fields.get("_jt_dict", {}).values():
+            self.watch(feature, ready)
+
+    def less_ready(self) -> Ready | None:
+        """What to trace with instead, if an edit has made anything stale."""
+        return next((Ready(ready - 1) for ready, test in self._tests if ready and test()), None)
+
+
+def _are_identical(a: Sequence[Any], b: Sequence[Any]) -> bool:
+    return len(a) == len(b) and all(map(operator.is_, a, b))
 
 
 def bags_in(structure: Any) -> list[tuple[Slot, ...]]:
@@ -209,7 +291,20 @@ def bags_in(structure: Any) -> list[tuple[Slot, ...]]:
     return [bag for item in items for bag in bags_in(item)] if isinstance(items, list | tuple) else []
 
 
-def _jagged(structure: Jagged, bags: Sequence[Sequence[torch.Tensor]]) -> Any:
+def _plain(structure: Jagged, bags: Sequence[Sequence[torch.Tensor]]) -> Any:
+    values, lengths, *weights = map(torch.cat, zip(*bags, strict=True))
+    fields: dict[str, Any] = {"values": values, "weights": weights[0] if weights else None}
+    if structure.has_only_offsets:
+        fields["offsets"] = offsets_of(lengths, lengths.dtype == torch.int32)
+    else:
+        fields["lengths"] = lengths
+    if structure.keys is not None:
+        fields |= {"keys": list(structure.keys), "stride": bags[0][1].size(0)}
+        fields["length_per_key"] = [bag[0].size(0) for bag in bags] if structure.ready else None
+    return structure.kind(**fields)
+
+
+def _with_features(structure: Jagged, bags: Sequence[Sequence[torch.Tensor]]) -> Any:
     from torchrec import JaggedTensor
 
     def one(values: torch.Tensor, lengths: torch.Tensor, weights: torch.Tensor | None = None) -> Any:

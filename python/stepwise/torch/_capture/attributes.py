@@ -25,10 +25,12 @@ from torch.utils._pytree import tree_leaves
 
 from stepwise.torch._capture.frames import is_installed
 from stepwise.torch._capture.script import held_by
-from stepwise.torch._capture.unseen import Unseen
+from stepwise.torch._capture.unseen import Unseen, defaults_of
 
 # What these packages keep for themselves is no state of a module's, and other threads may be using it.
-_OPAQUE = frozenset({*sys.stdlib_module_names, "numpy", "stepwise", "sympy", "torch"}) - {"__main__"}
+_OPAQUE = frozenset({*sys.stdlib_module_names, "numpy", "stepwise", "sympy", "torch", "triton"}) - {
+    "__main__"
+}
 _NAMESPACES = ("argparse.Namespace", "types.SimpleNamespace", "collections.UserDict", "collections.UserList")
 # The weights are traced, and a recurrent layer lists them again whenever they are replaced.
 _WEIGHTS = ("_parameters", "_buffers", "_flat_weights", "_flat_weight_refs")
@@ -307,7 +309,9 @@ class Attributes:
         for name, cell in cells:
             self._hold_once((id(cell), name), _cell(name, cell))
         self._hold(_dict(code.co_name, vars(function)))
-        self._follow((code.co_name, it) for it in (function.__defaults__, function.__kwdefaults__))
+        self._follow(
+            (defaults_of(code.co_name), it) for it in (function.__defaults__, function.__kwdefaults__)
+        )
         names = sorted(names_in(code))
         self._used_names.update(names)
         self._follow((name, method) for name in names for method in self._unused_methods.pop(name, ()))

@@ -5,6 +5,8 @@ It takes tens of milliseconds over each result whose length varies, and a model 
 
 from __future__ import annotations
 
+import contextlib
+import sys
 from typing import Any
 
 import torch
@@ -48,3 +50,17 @@ def embedding_bag(*args: Any, **kwargs: Any) -> torch.Tensor:
 
     with replacing(torch, "embedding_bag", first_result):
         return torch.nn.functional.embedding_bag(*args, **kwargs)
+
+
+def counting_by_lengths() -> contextlib.AbstractContextManager[None]:
+    """Has TorchRec count each key's values by their lengths. By offsets it would fix the batch's size."""
+    if (home := sys.modules.get("torchrec.sparse.jagged_tensor")) is None:
+        return contextlib.nullcontext()
+    original = home._maybe_compute_length_per_key
+
+    def count(**given: Any) -> Any:
+        if given["length_per_key"] is None and given["lengths"] is None and given["offsets"] is not None:
+            given["lengths"] = torch.diff(given["offsets"])
+        return original(**given)
+
+    return replacing(home, "_maybe_compute_length_per_key", count)

@@ -13,7 +13,7 @@ from torch.export.graph_signature import InputKind
 from torch.fx.experimental import proxy_tensor
 
 from stepwise.torch._capture.answers import pytorchs_answers
-from stepwise.torch._capture.arguments import Spec, call_module, flatten_results
+from stepwise.torch._capture.arguments import Edits, Ready, Spec, call_module, flatten_results, with_ready
 from stepwise.torch._capture.attributes import Attributes, Changes, keeping_values
 from stepwise.torch._capture.convert import (
     PREFIX,
@@ -65,6 +65,8 @@ class Exported(NamedTuple):
     """What an untraced run must do too."""
     instructions: Instructions
     """All of the module's code that an untraced run may come to."""
+    arguments: Mapping[str, Any]
+    """Those that it was traced with."""
 
 
 class _Flat(torch.nn.Module):
@@ -118,6 +120,8 @@ def export(
     instructions = Instructions(module)
     forward = _Forward(module, arguments, instructions, None)
     first = _trace(forward, weights, specs, foldable)
+    if forward.less_ready is not None:
+        return export(module, weights, with_ready(arguments, forward.less_ready), specs, foldable, agree)
     trained = [name for name, it in weights.items() if it.tensor.requires_grad and module.training]
     problems = first.problems or unsettled_state(
         first, retrace, evaluate if module.training else None, trained
@@ -125,7 +129,8 @@ def export(
     program = first.program
     if forward.selections.has_any and not problems and not is_right_for_one_row():
         program = squeezed(Squeezes.CHECKED)
-    return Exported(program, first.results, problems, forward.calls, forward.transcript, instructions)
+    calls, transcript = forward.calls, forward.transcript
+    return Exported(program, first.results, problems, calls, transcript, instructions, arguments)
 
 
 @uncollected()
@@ -191,6 +196,7 @@ class _Forward:
         """The buffers whose new values follow the outputs, because they have another shape or type."""
         self.changes: Changes = {}
         self.has_memoized = False
+        self.less_ready: Ready | None = None
         self.seeds: list[Any] = []
         self.files: Collection[str] = ()
         """The Python modules whose functions the forward pass may call."""
@@ -212,7 +218,7 @@ class _Forward:
         assignments, attributes = Assignments(self.module), Attributes(self.module)
         idioms, untraced = Idioms(stand_ins, self.compared), Untraced(self.seeds, self._instructions)
         checksums = attributes.unseen.checksums()
-        recording = Recording(self.module, tensors, stand_ins)
+        recording, edits = Recording(self.module, tensors, stand_ins), Edits()
         with (
             NotingCalls(self.calls, bool(self.scripts)),
             self.selections,
@@ -221,9 +227,12 @@ class _Forward:
             untraced.watching(),
             recording.active(),
         ):
-            returned = call_module(self.module, self._arguments, tensors)
+            returned = call_module(self.module, self._arguments, tensors, edits)
+        self.less_ready = edits.less_ready()
         self.problems += [f"it reads {name}, which an earlier call has left" for name in poisons_used]
-        unseen = attributes.unseen.used(untraced.mentioned, self._instructions.consulted(), checksums)
+        unseen = attributes.unseen.used(
+            untraced.mentioned, self._instructions.consulted(), untraced.called, checksums
+        )
         self.problems += untraced.refusals(idioms.frozen, unseen)
         if self.selections.has_any_in_aten:
             self.problems.append(SQUEEZED_IN_SCRIPT)

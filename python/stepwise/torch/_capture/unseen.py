@@ -15,7 +15,7 @@ import numpy as np
 _STATELESS = """
     __future__ _contextvars _random _thread abc argparse array builtins collections configparser contextlib
     dataclasses datetime decimal enum fractions functools inspect json logging numbers numpy operator os
-    pathlib random re stepwise string sympy torch types typing uuid weakref"""
+    pathlib random re stepwise string sympy torch triton types typing uuid weakref"""
 """Objects from these packages keep nothing between calls, or are watched in another way."""
 _KNOWN = frozenset(_STATELESS.split())
 # So many elements of an array are summed at a time.
@@ -43,7 +43,13 @@ class Unseen:
     def checksums(self) -> list[int]:
         return [_checksum(x) for _, x in self.arrays]
 
-    def used(self, mentioned: Collection[str], consulted: Collection[str], before: list[int]) -> list[str]:
+    def used(
+        self,
+        mentioned: Collection[str],
+        consulted: Collection[str],
+        called: Collection[str],
+        before: list[int],
+    ) -> list[str]:
         """Those that may differ for a later call. `before` has the arrays' checksums from before this one."""
         sums = zip(self.arrays, before, self.checksums(), strict=True)
         idle = self.library_globals.difference(mentioned)
@@ -52,13 +58,24 @@ class Unseen:
             *(name for name in self._objects if _last_name(name) in consulted),
         ]
         return [
-            *(name for name in named if name.partition(".")[0] not in idle),
+            *(name for name in named if name.partition(".")[0] not in idle and _may_be_passed(name, called)),
             *(name for (name, _), old, new in sums if old != new),
         ]
 
 
+def defaults_of(function: str) -> str:
+    """The name for what a function's default arguments lead to."""
+    return f"{function}()"
+
+
+def _may_be_passed(path: str, called: Collection[str]) -> bool:
+    """A default argument is not used by a call of some other function of the same name."""
+    function, is_default, _ = path.partition("[")[0].partition("()")
+    return not is_default or function in called
+
+
 def _last_name(path: str) -> str:
-    return path.partition("[")[0].rpartition(".")[2]
+    return path.partition("[")[0].rpartition(".")[2].removesuffix("()")
 
 
 def _package(kind: type) -> str:

@@ -86,6 +86,11 @@ class Untraced(TorchFunctionMode):
         """The names in the module's code that has run in this thread, other than for a log."""
         return {name for code in self._codes for name in (*code.co_names, *code.co_freevars)}
 
+    @property
+    def called(self) -> set[str]:
+        """The names of the functions that have that code."""
+        return {code.co_name for code in self._codes}
+
     def refusals(self, frozen: Collection[int], unseen: list[str]) -> list[str]:
         """`frozen` has the ids of the weights that it left frozen. `unseen` is state that it has used."""
         is_left_frozen = not self._differentiated.keys().isdisjoint(frozen)

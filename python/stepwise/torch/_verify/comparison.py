@@ -19,7 +19,7 @@ import torch
 
 import stepwise as sw
 from stepwise._graph.nodes import ambient, setting
-from stepwise.torch._capture.arguments import call_module, flatten_results
+from stepwise.torch._capture.arguments import Ready, call_module, flatten_results, with_ready
 from stepwise.torch._capture.convert import described
 from stepwise.torch._program import Program, Ref
 from stepwise.torch._translate.rules import Context
@@ -115,7 +115,8 @@ class _Comparison:
         program: Program,
         arguments: Mapping[str, Any],
     ) -> None:
-        self._module, self._program, self._arguments = module, program, arguments
+        # PyTorch's side takes no shortcut that tracing does, or both would be wrong alike.
+        self._module, self._program, self._arguments = module, program, with_ready(arguments, Ready.NOTHING)
         used = set(program.weights.values())
         self._tensors = {name: it.tensor for name, it in weights.items() if name in used}
         self._trained = [name for name, it in self._tensors.items() if it.requires_grad]

@@ -51,10 +51,7 @@ class _Stopped(BaseException):
 
 
 def differences_when_run(
-    module: torch.nn.Module,
-    exported: Exported,
-    arguments: Mapping[str, Any],
-    inputs: Iterable[list[np.ndarray]],
+    module: torch.nn.Module, exported: Exported, inputs: Iterable[list[np.ndarray]]
 ) -> list[str]:
     """The refusal, unless it follows the transcript on the first of the `inputs` that it takes."""
     stand_ins, errors = _StandIns(module), []
@@ -66,7 +63,7 @@ def differences_when_run(
             with sandbox(module), on_the_processor(module, lambda it: stand_ins.by_weight[id(it)]):
                 following = _Following(module, tensors, stand_ins.by_weight, exported, lengths)
                 try:
-                    _run(module, arguments, tensors, stand_ins, following)
+                    _run(module, exported.arguments, tensors, stand_ins, following)
                 except (Exception, _Stopped) as error:
                     errors.append(described(error))
                     if not following.differences:
