@@ -68,6 +68,23 @@ def read_bytes(cluster: sw.LocalCluster, name: str) -> int:
     return int(Path(f"/proc/{pid}/io").read_text().split()[1])
 
 
+@pytest.mark.parametrize("how", [{}, {"shards": {"table": 3}}])
+@pytest.mark.parametrize("damaged", ["first value", "older layer", "own layer"])
+def test_a_restore_keeps_the_live_model_if_any_part_has_decayed_unnoticed(cluster, store, damaged, how):
+    table, layers = Counting(cluster, init=np.arange(640_000).reshape(-1, 16)), {}
+    for name, ids in [("first value", slice(0)), ("older layer", slice(900)), ("own layer", slice(900, 999))]:
+        table.add(ids)
+        checkpoint = table.session.save()
+        layers[name] = parts(store).difference(*layers.values())
+    table.add()
+    flip_a_bit(min(layers[damaged]))
+    with pytest.raises(sw.CheckpointError, match=r"nothing has changed.*damaged"):
+        table.session.restore(checkpoint, **how)
+    assert not table.session.losses()
+    table.session.save()
+    table.assert_survives_the_loss_of_every_shard()
+
+
 def test_nothing_is_saved_to_an_empty_mount_point_and_the_save_ends_once_the_store_is_back(cluster, store):
     table = Counting(cluster)
     table.add()

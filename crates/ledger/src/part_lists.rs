@@ -6,7 +6,8 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 use stepwise_protocol::{Part, VariableId};
 
-use crate::catalog::{Declaration, SavedVariable};
+use crate::catalog::{Declaration, SavedState, SavedVariable};
+
 use crate::layers::Layer;
 use crate::metadata::Metadata;
 
@@ -69,18 +70,7 @@ impl Metadata {
         for (state, previous) in self.checkpoints_in_pairs() {
             for (&id, saved) in &state.variables {
                 let parts = saved.parts_beyond(previous.and_then(|previous| previous.variables.get(&id)));
-                let mut parts = parts.into_iter().peekable();
-                for list in saved.part_lists() {
-                    let all = list.parts();
-                    if parts.peek().is_some_and(|part| all.element_offset(part).is_some()) {
-                        let marks = set.marks_of(id, &list);
-                        while let Some(position) = parts.peek().and_then(|part| all.element_offset(part)) {
-                            marks[position] = true;
-                            parts.next();
-                        }
-                    }
-                }
-                assert!(parts.next().is_none(), "parts come in the order of their lists");
+                set.mark(id, saved, parts);
             }
         }
         for (&id, entry) in self.catalog.iter().filter(|(id, _)| has_first_value_of(**id)) {
@@ -90,7 +80,31 @@ impl Metadata {
     }
 }
 
+impl SavedState {
+    /// The parts that a restore of it needs.
+    pub fn part_set(&self) -> PartSet {
+        let mut set = PartSet::default();
+        self.variables.iter().for_each(|(&id, saved)| set.mark(id, saved, saved.parts_beyond(None)));
+        set
+    }
+}
+
 impl PartSet {
+    fn mark(&mut self, id: VariableId, saved: &SavedVariable, parts: Vec<&Part>) {
+        let mut parts = parts.into_iter().peekable();
+        for list in saved.part_lists() {
+            let all = list.parts();
+            if parts.peek().is_some_and(|part| all.element_offset(part).is_some()) {
+                let marks = self.marks_of(id, &list);
+                while let Some(position) = parts.peek().and_then(|part| all.element_offset(part)) {
+                    marks[position] = true;
+                    parts.next();
+                }
+            }
+        }
+        assert!(parts.next().is_none(), "parts come in the order of their lists");
+    }
+
     fn marks_of(&mut self, id: VariableId, list: &PartList) -> &mut [bool] {
         let unmarked = || (id, list.clone(), vec![false; list.parts().len()]);
         &mut self.0.entry(key_of(list.parts())).or_insert_with(unmarked).2

@@ -1,26 +1,34 @@
 //! Brings what the log knows of a checkpoint's damage up to date, just before a request is granted or refused on the strength of it.
 //!
 //! A listing settles which parts are missing. Those that are there and were found damaged are then read again, until one still is.
+//! Before a restore, every part is read.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_ledger::change::Edit;
-use stepwise_ledger::saving::SavingEdit;
 use stepwise_ledger::workspace::WorkspaceState;
 use stepwise_protocol::client::Error;
-use stepwise_protocol::control::Chore;
+use stepwise_protocol::control::{ChoreError, ChoreOutput};
 use stepwise_protocol::{ChoreId, Part, VariableId, WorkspaceId};
 
-use super::scrub::reader;
+use super::read_back::{Findings, Found, ReadBack};
+use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::durability::{STORE_RETRY, record_comparison};
 use crate::io::StoreCallId;
 use crate::needs::Needs;
 use crate::store_jobs::StoreOutput;
 
-/// How many of a checkpoint's damaged parts are read again at once, before it is restored or named.
-const REREADS_AT_ONCE: usize = 16;
+/// Beyond the leader's patience, the reads before a restore may take as long as they would at this rate, unless the store fails.
+const SLOWEST_BYTES_A_SECOND: u64 = 100_000;
+
+/// How much of a checkpoint is read back.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub enum Depth {
+    /// The parts that have been found damaged before.
+    KnownDamage,
+    /// Those, and then every part.
+    Whole,
+}
 
 /// One look at one checkpoint.
 #[derive(Debug)]
@@ -28,7 +36,9 @@ pub(super) struct CheckpointCheck {
     workspace: WorkspaceId,
     /// The id or the name by which it was asked for.
     checkpoint: String,
+    depth: Depth,
     stage: Stage,
+    findings: Findings,
     /// When it began, or last found a part mended.
     moved_at: Duration,
 }
@@ -37,17 +47,19 @@ pub(super) struct CheckpointCheck {
 enum Stage {
     DueAt(Duration),
     Listing(StoreCallId),
-    Reading { unread: Vec<(VariableId, Part)>, chores: BTreeMap<ChoreId, String>, intact: Vec<String> },
+    Reading(Depth, Box<ReadBack>),
     Ended(Result<(), Error>),
 }
 
 impl CheckpointCheck {
-    pub fn new(workspace: WorkspaceId, checkpoint: &str, now: Duration) -> Self {
-        Self { workspace, checkpoint: checkpoint.into(), stage: Stage::DueAt(now), moved_at: now }
+    pub fn new(workspace: WorkspaceId, (checkpoint, depth): (&str, Depth), now: Duration) -> Self {
+        let (checkpoint, findings) = (checkpoint.into(), Findings::default());
+        Self { workspace, checkpoint, depth, stage: Stage::DueAt(now), findings, moved_at: now }
     }
 
-    pub fn is_of(&self, checkpoint: &str) -> bool {
-        self.checkpoint == checkpoint
+    /// Whether it does for a request that needs this.
+    pub fn serves(&self, (checkpoint, depth): (&str, Depth)) -> bool {
+        self.checkpoint == checkpoint && self.depth >= depth
     }
 
     /// Once it has ended, this passes if every part that the store lacks is among the damaged ones.
@@ -65,26 +77,47 @@ impl CheckpointCheck {
                     refusal => Stage::Ended(refusal),
                 };
             }
-            Stage::Reading { unread, chores, intact } => {
-                while chores.len() < REREADS_AT_ONCE
-                    && let Some((variable, part)) = unread.pop()
-                    && let Some(task) = reader(cx, id, variable, &part)
-                {
-                    let chore = cx.send_workspace_chore(id, task, Chore::Verify(part.clone()));
-                    cx.chores.insert(chore, id);
-                    chores.insert(chore, part.path);
-                }
-                // A part that cannot be read in time goes on counting as damaged.
-                if chores.is_empty() || cx.now - self.moved_at >= cx.settings.patience {
-                    if !intact.is_empty() {
-                        cx.edit(id, Edit::Saving(SavingEdit::Intact(std::mem::take(intact))));
+            Stage::Reading(depth, parts) => {
+                while parts.tasks().len() < parts.most_at_once(cx)
+                    && parts.store.may_retry(cx.now)
+                    && parts.read_next(cx).is_some()
+                {}
+                let is_long = |since| cx.now.saturating_sub(since) >= cx.settings.patience;
+                let allowed = Duration::from_secs(parts.bytes_under_way() / SLOWEST_BYTES_A_SECOND);
+                let silence = (self.moved_at + allowed, "no task has answered");
+                let outage =
+                    parts.store.outage().into_iter().chain([silence]).find(|&(since, _)| is_long(since));
+                match (*depth, outage) {
+                    (Depth::Whole, _) if parts.is_finished() => self.end(cx, Ok(())),
+                    (Depth::Whole, Some((_, why))) => {
+                        let why =
+                            format!("the checkpoint cannot be read back, so nothing has changed: {why}");
+                        self.end(cx, Err(Error::Unavailable(why)));
                     }
-                    self.stop_reading(cx);
-                    self.stage = Stage::Ended(Ok(()));
+                    (Depth::KnownDamage, _) if parts.is_finished() => self.read_the_rest(cx),
+                    // A part that cannot be read in time goes on counting as damaged.
+                    (Depth::KnownDamage, _) if is_long(self.moved_at) => self.end(cx, Ok(())),
+                    _ => {}
                 }
             }
             _ => {}
         }
+    }
+
+    fn read_the_rest(&mut self, cx: &mut Context) {
+        self.end(cx, Ok(()));
+        let WorkspaceState { metadata, saving, .. } = cx.state(self.workspace);
+        let state = metadata.find_checkpoint(&self.checkpoint).filter(|it| saving.damage_in(it).is_none());
+        if let (Depth::Whole, Some(state)) = (self.depth, state) {
+            let parts = ReadBack::new(self.workspace, state.part_set(), cx.now);
+            (self.stage, self.moved_at) = (Stage::Reading(Depth::Whole, parts.into()), cx.now);
+            self.advance(cx);
+        }
+    }
+
+    fn end(&mut self, cx: &mut Context, outcome: Result<(), Error>) {
+        self.stop_reading(cx);
+        self.stage = Stage::Ended(outcome);
     }
 
     pub fn awaits_store(&self, call: StoreCallId) -> bool {
@@ -96,7 +129,7 @@ impl CheckpointCheck {
             Ok(StoreOutput::Compared(comparison)) => {
                 record_comparison(cx, self.workspace, &comparison);
                 let unread = parts_to_read(cx.state(self.workspace), &self.checkpoint);
-                Stage::Reading { unread, chores: BTreeMap::new(), intact: Vec::new() }
+                Stage::Reading(Depth::KnownDamage, ReadBack::of_list(self.workspace, unread, cx.now).into())
             }
             _ if cx.now - self.moved_at >= cx.settings.patience => {
                 Stage::Ended(Err(Error::Unavailable(cx.store_trouble())))
@@ -107,24 +140,34 @@ impl CheckpointCheck {
     }
 
     pub fn awaits(&self, chore: ChoreId) -> bool {
-        matches!(&self.stage, Stage::Reading { chores, .. } if chores.contains_key(&chore))
+        matches!(&self.stage, Stage::Reading(_, parts) if parts.awaits(chore))
     }
 
-    pub fn chore_ended(&mut self, cx: &mut Context, chore: ChoreId, is_intact: bool) {
-        match &mut self.stage {
-            Stage::Reading { chores, intact, .. } if is_intact => {
-                intact.extend(chores.remove(&chore));
-                self.moved_at = cx.now;
-            }
-            _ => self.stop_reading(cx),
+    pub fn chore_ended(
+        &mut self,
+        cx: &mut Context,
+        chore: ChoreId,
+        outcome: Result<ChoreOutput, ChoreError>,
+    ) {
+        let Stage::Reading(_, parts) = &mut self.stage else { return };
+        match parts.chore_ended(cx, (chore, outcome), &mut self.findings) {
+            Some(Found::Intact) => self.moved_at = cx.now,
+            Some(Found::Damaged) => self.end(cx, Ok(())),
+            None => {}
         }
         self.advance(cx);
     }
 
+    pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
+        if let Stage::Reading(_, parts) = &mut self.stage {
+            parts.interrupt(cx, fault);
+        }
+    }
+
     pub fn stop_reading(&mut self, cx: &mut Context) {
-        if let Stage::Reading { unread, chores, .. } = &mut self.stage {
-            unread.clear();
-            std::mem::take(chores).keys().for_each(|chore| _ = cx.chores.remove(chore));
+        if let Stage::Reading(_, parts) = &mut self.stage {
+            parts.stop(cx);
+            self.findings.record(cx, self.workspace);
         }
     }
 }

@@ -9,6 +9,7 @@ mod checkpoint_check;
 mod chore_batches;
 pub mod keeps;
 pub mod places;
+mod read_back;
 mod reads;
 mod repairs;
 mod save_checks;
@@ -26,6 +27,7 @@ use stepwise_protocol::control::{ChoreError, ChoreOutput};
 use stepwise_protocol::{ChoreId, Ticket, VariableId, Version, WorkspaceId};
 
 use self::checkpoint_check::CheckpointCheck;
+pub use self::checkpoint_check::Depth;
 use self::chore_batches::{ChoreBatchId, ChoreBatches};
 use self::reads::Reads;
 pub use self::reads::{MOST_LISTED_VARIABLES, describe_variables};
@@ -156,8 +158,8 @@ impl Snapshots {
     }
 
     /// Looks at the checkpoint that the next request waits for, if there is one.
-    pub fn advance_check(&mut self, cx: &mut Context, due: Option<&str>) {
-        if let Some(mut unwanted) = self.check.take_if(|check| !due.is_some_and(|due| check.is_of(due))) {
+    pub fn advance_check(&mut self, cx: &mut Context, due: Option<(&str, Depth)>) {
+        if let Some(mut unwanted) = self.check.take_if(|check| !due.is_some_and(|due| check.serves(due))) {
             unwanted.stop_reading(cx);
         }
         if let Some(checkpoint) = due {
@@ -169,13 +171,13 @@ impl Snapshots {
         self.check.as_ref().is_some_and(|check| check.outcome().is_none())
     }
 
-    pub fn has_checked(&self, checkpoint: &str) -> bool {
-        self.check.as_ref().is_some_and(|check| check.is_of(checkpoint) && check.outcome().is_some())
+    pub fn has_checked(&self, wanted: (&str, Depth)) -> bool {
+        self.check.as_ref().is_some_and(|check| check.serves(wanted) && check.outcome().is_some())
     }
 
     /// How the look at this checkpoint has ended. The next request has one of its own.
     pub fn take_check(&mut self, checkpoint: &str) -> Option<Result<(), Error>> {
-        let has_checked = self.has_checked(checkpoint);
+        let has_checked = self.has_checked((checkpoint, Depth::KnownDamage));
         self.check.take_if(|_| has_checked)?.outcome().cloned()
     }
 
@@ -190,7 +192,7 @@ impl Snapshots {
         outcome: Result<ChoreOutput, ChoreError>,
     ) {
         if let Some(check) = self.check.as_mut().filter(|check| check.awaits(chore)) {
-            check.chore_ended(cx, chore, outcome.is_ok());
+            check.chore_ended(cx, chore, outcome);
         } else if self.scrubber.awaits(chore) {
             self.scrubber.chore_ended(cx, chore, outcome);
         } else {
@@ -224,6 +226,7 @@ impl Snapshots {
     pub fn note_fault(&mut self, cx: &mut Context, fault: Fault) {
         self.chore_batches.interrupt(cx, fault);
         self.scrubber.interrupt(cx, fault);
+        self.check.iter_mut().for_each(|check| check.interrupt(cx, fault));
     }
 
     /// Follows a reshard, which gave a variable's present value a new version.

@@ -6,19 +6,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_ledger::change::Edit;
 use stepwise_ledger::format::verify_history;
 use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::part_lists::PartSet;
-use stepwise_ledger::saving::SavingEdit;
 use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
 use stepwise_protocol::client::{DamagedPart, Error, Reply};
-use stepwise_protocol::control::{Chore, ChoreError, ChoreOutput};
-use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{ChoreId, Part, VariableId, WorkspaceId};
+use stepwise_protocol::control::{ChoreError, ChoreOutput};
+use stepwise_protocol::{ChoreId, VariableId, WorkspaceId};
 
-use super::store_watch::StoreWatch;
+use super::read_back::{Findings, ReadBack};
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
@@ -38,8 +35,6 @@ const SHORTEST_PAUSE: Duration = Duration::from_secs(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(6 * 3600);
 /// A background pass after this long without a save writes a new manifest too, in case the last has decayed.
 const MANIFEST_AGE: Duration = Duration::from_secs(3600);
-/// While a client waits, this many files are read at once for each machine that holds a shard.
-const READS_A_MACHINE: usize = 4;
 /// Findings are gathered for this long, since each record of them has every master go through the checkpoints.
 const GATHER: Duration = Duration::from_secs(1);
 
@@ -51,9 +46,8 @@ pub(super) struct Scrubber {
     callers: Vec<Waiting>,
     /// When the background's next read is due.
     due_at: Duration,
-    /// What has been found since the last record, and when that was. Each damaged part is kept with its variable's id.
-    damaged: Vec<(VariableId, Part, ChoreError)>,
-    intact: Vec<String>,
+    /// What has been found since the last record, and when that was.
+    findings: Findings,
     recorded_at: Duration,
     /// When a file was last read back.
     pub read_at: Option<Duration>,
@@ -69,29 +63,24 @@ struct Waiting {
 #[derive(Debug)]
 struct Pass {
     callers: Vec<Waiting>,
-    /// The newest are read first: they have never been read, and later saves will build on them.
-    later_parts: PartSet,
+    parts: ReadBack,
     /// What the workspace had when the parts that it no longer needs were last dropped.
     contents: Contents,
-    /// The last of each is next. There is a part here while there are later ones.
-    unread_parts: Vec<(VariableId, Part)>,
+    /// The last is next.
     unread_history: Vec<String>,
-    reading_parts: BTreeMap<ChoreId, (TaskId, VariableId, Part)>,
     reading_history: BTreeMap<StoreCallId, String>,
     bytes_a_second: f64,
-    store: StoreWatch,
 }
 
 impl Scrubber {
     pub fn new(workspace: WorkspaceId, now: Duration) -> Self {
-        let (pass, callers, damaged, intact) = Default::default();
+        let (pass, callers, findings) = Default::default();
         Self {
             workspace,
             pass,
             callers,
             due_at: now + SHORTEST_PAUSE,
-            damaged,
-            intact,
+            findings,
             recorded_at: now,
             read_at: None,
         }
@@ -100,7 +89,7 @@ impl Scrubber {
     /// The task of each read that a client is waiting for. Other reads are too slow to count as using the store.
     pub fn hurrying_tasks(&self) -> impl Iterator<Item = TaskId> {
         let awaited = self.pass.iter().filter(|pass| !pass.callers.is_empty());
-        awaited.flat_map(|pass| pass.reading_parts.values()).map(|&(task, ..)| task)
+        awaited.flat_map(|pass| pass.parts.tasks())
     }
 
     /// The caller is answered after a whole pass that begins no sooner than now.
@@ -123,7 +112,7 @@ impl Scrubber {
     }
 
     pub fn awaits(&self, chore: ChoreId) -> bool {
-        self.pass.as_ref().is_some_and(|pass| pass.reading_parts.contains_key(&chore))
+        self.pass.as_ref().is_some_and(|pass| pass.parts.awaits(chore))
     }
 
     pub fn awaits_store(&self, call: StoreCallId) -> bool {
@@ -145,7 +134,8 @@ impl Scrubber {
         self.report_outage(cx);
         let finished = self.pass.take_if(|pass| pass.is_finished());
         if finished.is_some() || cx.now - self.recorded_at >= GATHER {
-            self.record_findings(cx);
+            self.recorded_at = cx.now;
+            self.findings.record(cx, self.workspace);
         }
         let Some(Pass { callers, .. }) = finished else { return };
         let unsaved_for = cx.now - saved_at.unwrap_or_default();
@@ -170,22 +160,9 @@ impl Scrubber {
 
     pub fn chore_ended(&mut self, cx: &Context, chore: ChoreId, outcome: Result<ChoreOutput, ChoreError>) {
         let Some(pass) = &mut self.pass else { return };
-        let Some((_, variable, part)) = pass.reading_parts.remove(&chore) else { return };
-        let (known, bytes) = (cx.state(self.workspace).saving.damaged().get(&part.path), part.bytes);
-        match outcome {
-            Ok(_) => self.intact.extend(known.map(|_| part.path)),
-            Err(error @ (ChoreError::Damaged(_) | ChoreError::Missing(_))) => {
-                // Rule: damage outranks absence, since a listing is enough to clear that.
-                let is_news = known.is_none_or(|it| it.is_missing && matches!(error, ChoreError::Damaged(_)));
-                self.damaged.extend(is_news.then_some((variable, part, error)))
-            }
-            Err(error) => {
-                pass.store.note_failure(error.to_string(), cx.now);
-                return pass.unread_parts.push((variable, part));
-            }
+        if pass.parts.chore_ended(cx, (chore, outcome), &mut self.findings).is_some() {
+            self.read_at = Some(cx.now);
         }
-        pass.store.note_success(bytes, cx.now);
-        self.read_at = Some(cx.now);
     }
 
     /// Gives the path of the file of history that was read, if it is missing or damaged.
@@ -199,14 +176,14 @@ impl Scrubber {
         let path = pass.reading_history.remove(&call)?;
         match outcome {
             Ok(StoreOutput::Got(bytes)) => {
-                pass.store.note_success(bytes.as_ref().map_or(0, Vec::len) as u64, now);
+                pass.parts.store.note_success(bytes.as_ref().map_or(0, Vec::len) as u64, now);
                 self.read_at = Some(now);
                 bytes.is_none_or(|bytes| verify_history(&bytes).is_err()).then_some(path)
             }
             Ok(StoreOutput::Unreadable(_)) => Some(path),
             Ok(other) => unreachable!("a read gave {other:?}"),
             Err(why) => {
-                pass.store.note_failure(why, now);
+                pass.parts.store.note_failure(why, now);
                 pass.unread_history.push(path);
                 None
             }
@@ -215,32 +192,20 @@ impl Scrubber {
 
     /// Takes back the reads that a fault has ended.
     pub fn interrupt(&mut self, cx: &mut Context, fault: Fault) {
-        let Some(pass) = &mut self.pass else { return };
-        for (chore, (_, variable, part)) in
-            pass.reading_parts.extract_if(.., |_, (task, ..)| fault.stops(*task))
-        {
-            cx.chores.remove(&chore);
-            pass.unread_parts.push((variable, part));
-            pass.store.note_failure("the task that was reading a part stopped".into(), cx.now);
-        }
+        self.pass.iter_mut().for_each(|pass| pass.parts.interrupt(cx, fault));
     }
 
     fn begin_pass(&mut self, cx: &mut Context, durability: &WorkspaceDurability) {
-        for chore in self.pass.take().iter().flat_map(|pass| pass.reading_parts.keys()) {
-            cx.chores.remove(chore);
-        }
-        let mut later_parts = parts_to_read(cx.metadata(self.workspace));
-        let bytes = later_parts.bytes();
+        self.pass.take().iter_mut().for_each(|pass| pass.parts.stop(cx));
+        let parts = parts_to_read(cx.metadata(self.workspace));
+        let bytes = parts.bytes();
         self.pass = Some(Pass {
             callers: std::mem::take(&mut self.callers),
-            unread_parts: Vec::from_iter(later_parts.pop()),
-            later_parts,
+            parts: ReadBack::new(self.workspace, parts, cx.now),
             contents: contents_of(cx.metadata(self.workspace)),
             unread_history: durability.record_paths(cx),
-            reading_parts: BTreeMap::new(),
             reading_history: BTreeMap::new(),
             bytes_a_second: LEAST_BYTES_A_SECOND.max(bytes as f64 / LONGEST_PASS.as_secs_f64()),
-            store: StoreWatch::new(cx.now),
         });
     }
 
@@ -249,12 +214,10 @@ impl Scrubber {
         let room = if pass.callers.is_empty() {
             usize::from(cx.now >= self.due_at)
         } else {
-            cx.settings
-                .chores_at_once
-                .min(READS_A_MACHINE * cx.metadata(self.workspace).machines().len().max(1))
+            pass.parts.most_at_once(cx)
         };
-        while pass.reading_parts.len() + pass.reading_history.len() < room
-            && pass.store.may_retry(cx.now)
+        while pass.parts.tasks().len() + pass.reading_history.len() < room
+            && pass.parts.store.may_retry(cx.now)
             && let Some(bytes) = pass.read_next(cx, self.workspace)
         {
             self.due_at =
@@ -265,7 +228,7 @@ impl Scrubber {
     /// Answers the callers that a failing store has kept waiting for long enough.
     fn report_outage(&mut self, cx: &mut Context) {
         let Some(pass) = &mut self.pass else { return };
-        let Some((since, why)) = pass.store.outage() else { return };
+        let Some((since, why)) = pass.parts.store.outage() else { return };
         let (now, patience) = (cx.now, cx.settings.patience);
         for callers in [&mut pass.callers, &mut self.callers] {
             for Waiting { caller, .. } in
@@ -276,62 +239,25 @@ impl Scrubber {
             }
         }
     }
-
-    fn record_findings(&mut self, cx: &mut Context) {
-        self.recorded_at = cx.now;
-        let state = cx.state(self.workspace);
-        let mut damaged = Vec::new();
-        for (variable, part, error) in self.damaged.drain(..) {
-            // Retention may have removed it since the read began.
-            let Some(declaration) = state.metadata.user_of(variable, &part) else { continue };
-            Probe::ScrubFoundDamage.hit();
-            let (reason, is_missing) = (error.to_string(), matches!(error, ChoreError::Missing(_)));
-            log_in!(error, state, reason, "a checkpoint is damaged");
-            let variable = declaration.variable.name.clone();
-            damaged.push(DamagedPart { path: part.path, variable, rows: part.span, reason, is_missing });
-        }
-        if !damaged.is_empty() {
-            cx.edit(self.workspace, Edit::Saving(SavingEdit::Damaged(damaged)));
-        }
-        if !self.intact.is_empty() {
-            cx.edit(self.workspace, Edit::Saving(SavingEdit::Intact(std::mem::take(&mut self.intact))));
-        }
-    }
 }
 
 impl Pass {
     fn is_finished(&self) -> bool {
-        self.unread_parts.is_empty()
-            && self.unread_history.is_empty()
-            && self.reading_parts.is_empty()
-            && self.reading_history.is_empty()
+        self.parts.is_finished() && self.unread_history.is_empty() && self.reading_history.is_empty()
     }
 
     /// Sends the next read, and gives its size if that is known.
     fn read_next(&mut self, cx: &mut Context, workspace: WorkspaceId) -> Option<u64> {
         let metadata = cx.metadata(workspace);
         if std::mem::replace(&mut self.contents, contents_of(metadata)) != self.contents {
-            self.later_parts.keep_only(&parts_to_read(metadata));
-            self.unread_parts.retain(|(variable, part)| metadata.user_of(*variable, part).is_some());
-            self.unread_parts.extend(self.later_parts.pop());
+            self.parts.keep_only(cx, &parts_to_read(metadata));
         }
-        let Some((variable, part)) = self.unread_parts.last() else {
-            let path = self.unread_history.pop()?;
-            self.reading_history.insert(cx.store(Some(workspace), StoreCall::Get(path.clone())), path);
-            return Some(0);
-        };
-        let Some(task) = reader(cx, workspace, *variable, part) else {
-            self.store.note_failure("no task can be reached".into(), cx.now);
-            return None;
-        };
-        let (variable, part) = self.unread_parts.pop()?;
-        if self.unread_parts.is_empty() {
-            self.unread_parts.extend(self.later_parts.pop());
+        if self.parts.has_unread() {
+            return self.parts.read_next(cx);
         }
-        let (id, bytes) = (cx.send_workspace_chore(workspace, task, Chore::Verify(part.clone())), part.bytes);
-        cx.chores.insert(id, workspace);
-        self.reading_parts.insert(id, (task, variable, part));
-        Some(bytes)
+        let path = self.unread_history.pop()?;
+        self.reading_history.insert(cx.store(Some(workspace), StoreCall::Get(path.clone())), path);
+        Some(0)
     }
 }
 
@@ -349,21 +275,4 @@ fn contents_of(metadata: &Metadata) -> Contents {
 
 fn parts_to_read(metadata: &Metadata) -> PartSet {
     metadata.part_set(|id| !metadata.is_saved(id))
-}
-
-/// A task that holds the part's rows, since that is the one that would load it. Otherwise any that holds a shard of the
-/// workspace, and so must see the store, and failing that any that can be reached.
-pub(super) fn reader(
-    cx: &Context,
-    workspace: WorkspaceId,
-    variable: VariableId,
-    part: &Part,
-) -> Option<TaskId> {
-    let catalog = &cx.metadata(workspace).catalog;
-    let own =
-        catalog.get(&variable).into_iter().flat_map(|it| it.holders(it.sharding().shard_of(part.span.start)));
-    let holders = catalog.values().flat_map(|entry| entry.holdings()).map(|(_, task)| task);
-    let machines = cx.machines().filter(|(_, machine)| !machine.tasks.is_empty());
-    let others = machines.map(|(machine, _)| TaskId { machine, index: 0 });
-    own.chain(holders).chain(others).find(|&task| cx.outage(task).is_none())
 }

@@ -16,7 +16,7 @@ use crate::outbox::Caller;
 use crate::plans::beginning_of;
 use crate::sharing::budget::{USER_NAME_BYTES, record_bytes_of_users};
 use crate::snapshots::places::{self, Placing};
-use crate::snapshots::{MOST_LISTED_VARIABLES, Purpose, SaveRequest, describe_variables, keeps};
+use crate::snapshots::{Depth, MOST_LISTED_VARIABLES, Purpose, SaveRequest, describe_variables, keeps};
 use crate::steps::Barrier;
 
 /// The most users that a workspace may be shared with.
@@ -93,19 +93,22 @@ impl Workspace {
         }
     }
 
-    /// Rule: a restore gives up the live shards only for a checkpoint that the store has just been seen to hold.
-    /// Nor is any other given a name, or returned for one that it has. A save looks at the base checkpoint by itself.
+    /// Rule: a restore gives up the live shards only for a checkpoint whose every part has just been read back.
+    /// Only one that the store has just been seen to hold is given a name, or returned for one that it has. A save looks at the base checkpoint by itself.
     /// Neither a restore nor a name is refused for damage that is only remembered.
-    fn checkpoint_to_check<'a>(&self, cx: &Context, request: &'a Request) -> Option<&'a str> {
+    fn checkpoint_to_check<'a>(&self, cx: &Context, request: &'a Request) -> Option<(&'a str, Depth)> {
         match request {
-            Request::Restore(checkpoint) | Request::RestoreOnto(checkpoint, _) => Some(checkpoint),
+            Request::Restore(checkpoint) | Request::RestoreOnto(checkpoint, _) => {
+                Some((checkpoint, Depth::Whole))
+            }
             Request::NameCheckpoint { checkpoint, .. } | Request::CheckCheckpoint(checkpoint) => {
-                Some(checkpoint)
+                Some((checkpoint, Depth::KnownDamage))
             }
             Request::SaveKept { keep: Keep::Name(name), full: false } => {
                 let metadata = cx.metadata(self.id);
                 let named = metadata.find_checkpoint(name)?;
-                (named.step == metadata.head && Some(named.serial) != metadata.base).then_some(name)
+                (named.step == metadata.head && Some(named.serial) != metadata.base)
+                    .then_some((name, Depth::KnownDamage))
             }
             _ => None,
         }

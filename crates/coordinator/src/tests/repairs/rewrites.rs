@@ -120,6 +120,17 @@ fn a_restore_changes_nothing_while_the_store_is_away() {
 }
 
 #[test]
+fn a_restore_changes_nothing_until_every_part_has_been_read_back() {
+    let (mut world, mut client) = busy();
+    let saved = save(&mut world, &mut client);
+    assert_eq!(world.run(&mut client, "c"), Ok(3));
+    world.loses_verifications = true;
+    let outcome = world.call(&mut client, Request::Restore(saved.id));
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+    assert_eq!(world.run(&mut client, "d"), Ok(4));
+}
+
+#[test]
 fn a_checkpoint_that_is_whole_is_not_repaired() {
     let (mut world, mut client) = resting();
     world.call(&mut client, Request::DropVariable("v".into())).unwrap();
