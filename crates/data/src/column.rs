@@ -83,6 +83,22 @@ impl Values {
         &self.bytes[row * width..][..width]
     }
 
+    /// How much it holds, for [`Self::truncate`].
+    pub fn len(&self) -> (usize, usize) {
+        (self.bytes.len(), self.ends.len())
+    }
+
+    /// Takes back all that has been appended since it had this length.
+    pub fn truncate(&mut self, (bytes, ends): (usize, usize)) {
+        self.bytes.truncate(bytes);
+        self.ends.truncate(ends);
+    }
+
+    /// The memory that it is charged for.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory.bytes()
+    }
+
     /// Appends these rows of the file, which come after `skipped` others in the reader that `open` gives.
     pub fn decode(
         &mut self,

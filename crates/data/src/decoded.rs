@@ -15,6 +15,7 @@ use stepwise_tensor::account::Reservation;
 
 use crate::column::ROWS_AT_ONCE;
 use crate::differences::Differences;
+use crate::page_map::Rows;
 use crate::thrift::{Input, corrupt, little_endian};
 
 /// What a decoded value's two levels take.
@@ -86,21 +87,24 @@ impl Decoded {
         }
     }
 
-    /// Takes in the next page that the decoder is to be given.
-    pub fn reserve_for(&mut self, page: &Page) -> Result<()> {
-        let count = page.num_values() as usize;
+    /// Takes in the next page that the decoder is to be given. Says which rows begin in it, unless it is a dictionary or is malformed.
+    pub fn reserve_for(&mut self, page: &Page) -> Result<Option<Rows>> {
+        let (count, mut found) = (page.num_values() as usize, None);
         // Strings of a fixed length may be copied out of their page.
         let copied = if self.physical_type == Type::FIXED_LEN_BYTE_ARRAY { page.buffer().len() } else { 0 };
         if page.is_dictionary_page() {
             self.dictionary_bytes += count * self.value_bytes() + copied;
         } else {
             let (repetitions, values) = self.split(page)?;
-            let rows = self.push_levels(repetitions, count);
+            let begins_with_row = repetitions.begin_with_row();
+            let (rows, is_exact) = self.push_levels(repetitions, count);
+            found = is_exact.then_some(Rows { begun: rows as u64, begins_with_row });
             self.copies.push(rows, copied + string_bytes(page.encoding(), values, count)?);
         }
         // A vector that grows is held twice while it is copied.
         let batch_bytes = 2 * self.levels.most * (LEVEL_BYTES + self.value_bytes());
-        self.memory.grow_to(self.dictionary_bytes + batch_bytes + self.copies.most).map_err(too_large)
+        self.memory.grow_to(self.dictionary_bytes + batch_bytes + self.copies.most).map_err(too_large)?;
+        Ok(found)
     }
 
     /// The page's values, if they are 32-bit integers that are packed as their differences.
@@ -142,15 +146,15 @@ impl Decoded {
         Ok((if self.repetition_bits == 0 { Repetitions::None } else { repetitions }, input.0))
     }
 
-    /// Notes a page's `count` levels, and says how many rows begin among them.
-    fn push_levels(&mut self, repetitions: Repetitions, count: usize) -> usize {
+    /// Notes a page's `count` levels, and says how many rows begin among them, and whether it could read them all.
+    fn push_levels(&mut self, repetitions: Repetitions, count: usize) -> (usize, bool) {
         let (mut rows, mut left) = (0, count);
         let mut input = match repetitions {
             Repetitions::None => {
                 self.levels.push_singles(count);
-                return count;
+                return (count, true);
             }
-            Repetitions::Packed(bits) => return self.push_bits(bits, count),
+            Repetitions::Packed(bits) => return (self.push_bits(bits, count), false),
             Repetitions::Runs(runs) => Input(runs),
         };
         while let Ok(header @ 2..) = input.unsigned()
@@ -174,7 +178,7 @@ impl Decoded {
         }
         // Whatever the decoder finds in the rest, it is no worse than one long row.
         self.levels.push(0, left);
-        rows
+        (rows, left == 0)
     }
 
     /// Notes `count` levels of one bit each, and says how many rows begin among them.
@@ -195,6 +199,15 @@ enum Repetitions<'a> {
     None,
     Runs(&'a [u8]),
     Packed(&'a [u8]),
+}
+
+impl Repetitions<'_> {
+    fn begin_with_row(&self) -> bool {
+        let Self::Runs(runs) = *self else { return true };
+        // A run's first level is in the lowest bit after its header, whether it is packed or repeated.
+        let mut input = Input(runs);
+        input.unsigned().and_then(|_| input.byte()).is_ok_and(|levels| levels & 1 == 0)
+    }
 }
 
 /// Takes `count` levels of so many bits from the start of a page of version 1.

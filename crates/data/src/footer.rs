@@ -10,6 +10,9 @@ use stepwise_tensor::account::Reservation;
 
 use crate::thrift::{Input, Wire, corrupt};
 
+/// A column's chunk up to this size is read whole. Of a larger one, only the pages that are needed are.
+const WHOLE_CHUNK_BYTES: u64 = 1 << 20;
+
 pub(crate) struct RowGroup {
     pub rows: u64,
     /// One for each column of the schema.
@@ -20,10 +23,18 @@ pub(crate) struct RowGroup {
 pub(crate) struct Chunk {
     /// Where its pages are in the file.
     pub bytes: Range<u64>,
+    /// Where its offset index is, and how long that is. The length is 0 if it has none.
+    pub index: (u64, u32),
     /// Parquet's number for how they are compressed.
     pub codec: u8,
     /// Whether its statistics say that it has only nulls.
     pub is_blank: bool,
+}
+
+impl Chunk {
+    pub fn is_small(&self) -> bool {
+        self.bytes.end - self.bytes.start <= WHOLE_CHUNK_BYTES
+    }
 }
 
 pub(crate) fn too_large(error: TensorError) -> Error {
@@ -88,7 +99,7 @@ fn row_group(input: &mut Input, columns: usize) -> Result<RowGroup> {
 
 fn chunk(input: &mut Input) -> Result<Chunk> {
     let (mut codec, mut length, mut data_start, mut dictionary_start) = (None, None::<u64>, None, None);
-    let (mut values, mut nulls) = (None, None);
+    let (mut values, mut nulls, mut index_start, mut index_bytes) = (None, None, None, None);
     input.fields(|input, id, wire| match (id, wire) {
         (3, Wire::Struct) => input.fields(|input, id, wire| match (id, wire) {
             (4, Wire::Integer) => input.integer().map(|it| codec = Some(it)),
@@ -102,8 +113,11 @@ fn chunk(input: &mut Input) -> Result<Chunk> {
             }),
             _ => input.skip(wire),
         }),
+        (4, Wire::Integer) => input.signed().map(|it| index_start = it.try_into().ok()),
+        (5, Wire::Integer) => input.signed().map(|it| index_bytes = it.try_into().ok()),
         _ => input.skip(wire),
     })?;
+    let index = index_start.zip(index_bytes).unwrap_or_default();
     // Some writers give 0 for the place of what a chunk does not have.
     let start = dictionary_start
         .filter(|&start| start != 0)
@@ -112,6 +126,6 @@ fn chunk(input: &mut Input) -> Result<Chunk> {
     let bytes = start.zip(length).map(|(start, length)| start..start + length);
     bytes
         .zip(codec)
-        .map(|(bytes, codec)| Chunk { bytes, codec, is_blank: nulls.is_some() && nulls == values })
+        .map(|(bytes, codec)| Chunk { bytes, index, codec, is_blank: nulls.is_some() && nulls == values })
         .ok_or_else(corrupt)
 }

@@ -1,15 +1,23 @@
 //! One reader's windows: those of the batch that it was last asked for, and the next.
 //!
+//! A fault takes the steps in flight back, and often brings a new plan, whose lanes are *twins* of the old one's. So a lane takes a
+//! window from a twin if it can. Those that it has let go, or all if its plan has gone, stay as *spares* while memory is plentiful.
+//!
 //! Windows and batches are charged to the account of the thread that asks, which stands for one user.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
 
 use stepwise_graph::ops::{BatchAddress, Dataset, Outputs};
 use stepwise_tensor::account::{self, Account, charging};
 use stepwise_tensor::cancel::CancelToken;
+use twox_hash::XxHash3_64;
 
+use crate::ahead::is_spare;
+use crate::file::Footers;
 use crate::order::{Order, WindowId};
 use crate::window::{Window, gather};
 use crate::{DataError, Result, Roots};
@@ -18,6 +26,8 @@ use crate::{DataError, Result, Roots};
 const MOST_LOADS: usize = 32;
 /// The most, however many are silent.
 const MOST_LOADS_IN_SILENCE: usize = 1024;
+/// How long a window of data that has been let go is kept, in case a fault makes a step want it again.
+const SPARE_FOR: Duration = Duration::from_secs(10);
 
 /// Called, from another thread, whenever a window has been loaded or has failed to be, and when a load falls silent.
 pub type Waker = Arc<dyn Fn() + Send + Sync>;
@@ -66,15 +76,20 @@ struct Lane {
     /// The bits that chose its files, and the dataset of only those.
     part: Option<(Vec<i64>, Arc<Dataset>)>,
     account: Option<Arc<dyn Account>>,
+    /// A hash of its dataset, its number and those bits. With its account, that tells its twins.
+    contents: u64,
     order: Order,
     windows: BTreeMap<WindowId, Held>,
+    spares: BTreeMap<WindowId, Held>,
+    spared_at: Instant,
+    /// Its twins share them.
+    footers: Arc<Footers>,
 }
 
 /// A window of a lane, and the askers that its failure would concern.
 struct Held {
     loading: Loading,
-    /// Stops the load once the window is let go.
-    token: CancelToken,
+    interest: Arc<Interest>,
     /// There is none if it was fetched ahead.
     loaded_for: Option<u64>,
     /// The last that had to wait for it.
@@ -82,6 +97,13 @@ struct Held {
 }
 
 impl Held {
+    /// The same window, as if it had been fetched ahead, unless it has failed.
+    fn share(&self) -> Option<Self> {
+        let (loading, interest) = (self.loading.clone(), self.interest.clone());
+        let is_sound = !matches!(loading.outcome(), Some(Err(_)));
+        is_sound.then_some(Self { loading, interest, loaded_for: None, awaited_by: None })
+    }
+
     /// Whether its failure is this asker's too. Any trouble from before the asker came may be over, but a hang is found only
     /// while it lasts.
     fn fails(&self, asker: u64, error: &DataError) -> bool {
@@ -90,9 +112,12 @@ impl Held {
     }
 }
 
-impl Drop for Held {
+/// Stops a load once no lane has its window.
+struct Interest(CancelToken);
+
+impl Drop for Interest {
     fn drop(&mut self) {
-        self.token.cancel();
+        self.0.cancel();
     }
 }
 
@@ -120,21 +145,26 @@ impl Lanes {
     ) -> std::result::Result<Result<Outputs>, Loading> {
         let key = (Arc::as_ptr(dataset).addr(), lane);
         if self.lanes.get(&key).is_none_or(|it| it.part.as_ref().map(|(bits, _)| &bits[..]) != chosen) {
-            match Lane::new(dataset, lane, chosen) {
-                Ok(lane) => self.lanes.insert(key, lane),
+            let mut lane = match Lane::new(dataset, lane, chosen) {
+                Ok(lane) => lane,
                 Err(error) => return Ok(Err(error)),
             };
+            let footers = self.twins_of(&lane).next().map(|twin| twin.footers.clone());
+            lane.footers = footers.unwrap_or_default();
+            self.lanes.insert(key, lane);
         }
+        let batch = self.lanes[&key].order.batch(position);
+        let needed = Vec::from_iter(batch.iter().map(|(id, _)| *id));
+        self.take_spares(key, &needed);
         let lane = self.lanes.get_mut(&key).expect("it has just been made");
         let part = lane.part.as_ref().map(|(_, part)| part.clone());
         let dataset = part.as_ref().unwrap_or(dataset);
-        let loads = self.loads.entry(lane.account.as_ref().map(|it| Arc::as_ptr(it).addr())).or_default();
+        let loads = self.loads.entry(lane.user()).or_default();
         loads.retain(Loading::is_running);
-        let batch = lane.order.batch(position);
         let mut room = room_beside(loads);
-        lane.hold(&Vec::from_iter(batch.iter().map(|(id, _)| *id)), asker, |order, id, token| {
+        lane.hold(&needed, asker, |lane, id, token| {
             room = room.checked_sub(1)?;
-            let loading = load(roots, dataset, order, id, token, waker);
+            let loading = load(roots, dataset, lane, id, token, waker);
             loads.push(loading.clone());
             Some(loading)
         });
@@ -157,14 +187,62 @@ impl Lanes {
         Ok(gather(&dataset.columns, &parts).map_err(DataError::Batch))
     }
 
+    /// The lanes with the same rows and the same user, itself included.
+    fn twins_of<'a>(&'a self, lane: &'a Lane) -> impl Iterator<Item = &'a Lane> {
+        self.lanes.values().filter(|other| (other.contents, other.user()) == (lane.contents, lane.user()))
+    }
+
+    /// Gives a lane whichever of these windows and the next it lacks, if it or a twin has them, and makes spares of its others.
+    fn take_spares(&mut self, key: (usize, u32), needed: &[WindowId]) {
+        let lane = &self.lanes[&key];
+        let Some(next) = needed.last().map(|&last| lane.order.after(last)) else { return };
+        let wanted = || needed.iter().copied().chain([next]);
+        if lane.windows.keys().copied().eq(wanted()) {
+            return;
+        }
+        let find = |id| {
+            let found = self.twins_of(lane).flat_map(|twin| [&twin.windows, &twin.spares]);
+            Some((id, found.filter_map(|windows| windows.get(&id)).find_map(Held::share)?))
+        };
+        let found = Vec::from_iter(wanted().filter(|id| !lane.windows.contains_key(id)).filter_map(find));
+        let lane = self.lanes.get_mut(&key).expect("it was there");
+        let unwanted = BTreeMap::from_iter(lane.windows.extract_if(.., |id, _| wanted().all(|it| it != *id)));
+        lane.windows.extend(found);
+        if !unwanted.is_empty() {
+            (lane.spares, lane.spared_at) = (unwanted, Instant::now());
+            self.shed_spares();
+        }
+    }
+
+    /// Lets go of the spares that are old, or that might stand in their user's way.
+    fn shed_spares(&mut self) {
+        let mut bytes = BTreeMap::<_, usize>::new();
+        for lane in self.lanes.values().filter(|lane| !lane.spares.is_empty()) {
+            let windows = lane.spares.values().filter_map(|held| held.loading.outcome()?.as_ref().ok());
+            *bytes.entry(lane.user()).or_default() += windows.map(Window::memory_bytes).sum::<usize>();
+        }
+        for lane in self.lanes.values_mut().filter(|lane| !lane.spares.is_empty()) {
+            let _charging = lane.account.clone().map(charging);
+            if lane.spared_at.elapsed() >= SPARE_FOR || !is_spare(bytes[&lane.user()]) {
+                lane.spares.clear();
+            }
+        }
+    }
+
     /// Frees the lanes that nothing can ask for any more, and the windows of a user who must give memory back.
     pub fn tidy(&mut self) {
-        self.lanes.retain(|_, lane| {
+        for lane in self.lanes.values_mut() {
             if lane.account.as_ref().is_some_and(|account| account.admit(0).is_err()) {
                 lane.windows.retain(|_, held| !matches!(held.loading.outcome(), Some(Ok(_))));
+                lane.footers.clear();
             }
-            lane.dataset.strong_count() > 0
-        });
+            if lane.dataset.strong_count() == 0 && !lane.windows.is_empty() {
+                lane.spares.append(&mut lane.windows);
+                lane.spared_at = Instant::now();
+            }
+        }
+        self.shed_spares();
+        self.lanes.retain(|_, lane| lane.dataset.strong_count() > 0 || !lane.spares.is_empty());
         self.loads.retain(|_, loads| {
             loads.retain(Loading::is_running);
             !loads.is_empty()
@@ -181,21 +259,29 @@ impl Lane {
             account: account::current(),
             order: Order::new(part.as_ref().map_or(dataset, |(_, part)| part), lane),
             part,
+            contents: BuildHasherDefault::<XxHash3_64>::default().hash_one((dataset, lane, chosen)),
             windows: BTreeMap::new(),
+            spares: BTreeMap::new(),
+            spared_at: Instant::now(),
+            footers: Arc::default(),
         })
     }
 
-    /// Lets go of all but these windows and the one after, and starts loading any that it lacks, as far as `load` agrees to.
+    /// The address of its account.
+    fn user(&self) -> Option<usize> {
+        self.account.as_ref().map(|it| Arc::as_ptr(it).addr())
+    }
+
+    /// Starts loading whichever of these windows and the one after it lacks, as far as `load` agrees to.
     fn hold(
         &mut self,
         needed: &[WindowId],
         asker: u64,
-        mut load: impl FnMut(&Order, WindowId, CancelToken) -> Option<Loading>,
+        mut load: impl FnMut(&Self, WindowId, CancelToken) -> Option<Loading>,
     ) {
         let Some(next) = needed.last().map(|&last| self.order.after(last)) else { return };
         self.windows.retain(|id, held| match held.loading.outcome() {
-            _ if !needed.contains(id) => *id == next,
-            Some(Err(error)) => held.fails(asker, error),
+            Some(Err(error)) if *id != next => held.fails(asker, error),
             _ => true,
         });
         for &id in needed.iter().chain([&next]) {
@@ -205,8 +291,9 @@ impl Lane {
                 continue;
             }
             let token = CancelToken::default();
-            if let Some(loading) = load(&self.order, id, token.clone()) {
-                self.windows.insert(id, Held { loading, token, loaded_for: asker, awaited_by: asker });
+            if let Some(loading) = load(self, id, token.clone()) {
+                let interest = Arc::new(Interest(token));
+                self.windows.insert(id, Held { loading, interest, loaded_for: asker, awaited_by: asker });
             }
         }
     }
@@ -216,14 +303,15 @@ impl Lane {
 fn load(
     roots: &Arc<Roots>,
     dataset: &Arc<Dataset>,
-    order: &Order,
+    lane: &Lane,
     id: WindowId,
     token: CancelToken,
     waker: &Waker,
 ) -> Loading {
     let loading = Loading::default();
     let work = {
-        let (roots, dataset, order) = (roots.clone(), dataset.clone(), order.clone());
+        let (roots, dataset) = (roots.clone(), dataset.clone());
+        let (order, footers) = (lane.order.clone(), lane.footers.clone());
         let (loading, waker, account) = (loading.clone(), waker.clone(), account::current());
         move || {
             let folder = dataset.folder.clone();
@@ -234,7 +322,7 @@ fn load(
             };
             let read = move |roots: &Roots| {
                 let _charging = account.map(charging);
-                let outcome = token.run(|| Window::load(roots, &dataset, &order, id));
+                let outcome = token.run(|| Window::load(roots, &dataset, &order, id, &footers));
                 outcome.unwrap_or_else(|| Err(DataError::file(&dataset.folder, "its window was let go")))
             };
             let outcome = roots.watch_and_tell(&folder, read, tell);

@@ -1,9 +1,11 @@
 //! Batches of examples from Parquet files, as a function of their position.
 //!
 //! `order` says which rows a batch holds. [`Lanes`] keep the windows that hold the next few batches, and have
-//! each decoded on a thread of its own, so asking for a batch never waits. [`Roots`] say what may be read.
+//! each decoded on a thread of its own, so asking for a batch never waits. A window is read in `pieces`, whose bytes are fetched
+//! `ahead` if they are in a bucket. [`Roots`] say what may be read.
 //! A [`TensorRead`] fetches rows of a safetensors file under the same roots, for a warm start.
 
+mod ahead;
 mod codec;
 mod column;
 mod decoded;
@@ -15,7 +17,9 @@ mod footer;
 mod lane;
 mod object;
 mod order;
+mod page_map;
 mod pages;
+mod pieces;
 mod roots;
 mod samples;
 mod schema;

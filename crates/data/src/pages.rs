@@ -14,30 +14,42 @@ use parquet::errors::{ParquetError, Result};
 use parquet::schema::types::ColumnDescriptor;
 use stepwise_tensor::account::Reservation;
 
+use crate::ahead::charged;
 use crate::codec::Codec;
 use crate::decoded::{Decoded, too_large};
 use crate::differences::Differences;
 use crate::footer::Chunk;
 use crate::object::Object;
+use crate::page_map::{PageMap, Passed, Rows, Start};
 use crate::thrift::{Input, Wire, corrupt};
 
-/// A column's chunk up to this size is fetched at once. Of a larger one, only the pages that are needed are.
-const WHOLE_CHUNK_BYTES: u64 = 1 << 20;
-/// How much of a large chunk is fetched at first when a page's header is being read.
-const HEADER_BYTES: u64 = 8 << 10;
+/// How much of a large chunk is read at first when a page's header is wanted.
+pub(crate) const HEADER_BYTES: u64 = 8 << 10;
 
 /// The pages of one chunk, less those that have no values. Such pages are legal, and pyarrow writes them. The decoder would take
 /// the first for the end of the column.
 pub(crate) struct Pages {
-    object: Arc<Object>,
+    span: Span,
     codec: Option<Codec>,
-    /// The part of the file that is still to come.
+    /// The next page's header, if `span` begins after it, and where that page begins.
+    next: Option<(Header, u64)>,
+    /// What begins with the dictionary, until a page needs that. Writers give theirs up once it is large.
+    dictionary: Option<Span>,
+    decoded: Decoded,
+    has_lists: bool,
+    /// The map that is told of each page, and how many rows begin before the next.
+    map: Option<(Arc<PageMap>, u64)>,
+}
+
+/// A part of a file that is still to come.
+#[derive(Clone)]
+struct Span {
+    object: Arc<Object>,
     rest: Range<u64>,
     /// As much of the start of that as is in hand.
     held: Bytes,
-    /// The next page's header, if `rest` begins after it.
-    next: Option<Header>,
-    decoded: Decoded,
+    /// Whether it may use only what has been fetched ahead. The error is otherwise `WouldBlock`.
+    is_hasty: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -58,18 +70,6 @@ struct Header {
     /// The first fields of the struct that its kind has, from number 1 on.
     details: [Option<u32>; 6],
     is_compressed: bool,
-}
-
-/// Bytes that stay charged for as long as the decoder keeps any of them.
-struct Charged<T> {
-    bytes: T,
-    _memory: Reservation,
-}
-
-impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
-    fn as_ref(&self) -> &[u8] {
-        self.bytes.as_ref()
-    }
 }
 
 impl Header {
@@ -166,27 +166,23 @@ impl Header {
     }
 }
 
-impl Pages {
-    pub fn new(object: Arc<Object>, chunk: &Chunk, column: &ColumnDescriptor) -> io::Result<Self> {
-        let (codec, rest, decoded) = (Codec::of(chunk.codec)?, chunk.bytes.clone(), Decoded::new(column));
-        let mut pages = Self { object, codec, rest, held: Bytes::new(), next: None, decoded };
-        if pages.left() <= WHOLE_CHUNK_BYTES {
-            pages.hold(pages.left())?;
-        }
-        Ok(pages)
-    }
-
+impl Span {
     fn left(&self) -> u64 {
         self.rest.end - self.rest.start
     }
 
     /// Makes `held` at least this long.
     fn hold(&mut self, length: u64) -> io::Result<()> {
-        if length > self.held.len() as u64 {
-            let _memory = Reservation::of(length as usize).map_err(too_large)?;
-            let bytes = self.object.read(self.rest.start..self.rest.start + length)?;
-            self.held = Bytes::from_owner(Charged { bytes, _memory });
-        }
+        let wanted = self.rest.start..self.rest.start + length;
+        self.held = match self.object.held(wanted.clone()) {
+            _ if length <= self.held.len() as u64 => return Ok(()),
+            Some(held) => held,
+            None if self.is_hasty => return Err(ErrorKind::WouldBlock.into()),
+            None => {
+                let memory = Reservation::of(length as usize).map_err(too_large)?;
+                charged(self.object.read(wanted)?, memory)
+            }
+        };
         Ok(())
     }
 
@@ -212,57 +208,134 @@ impl Pages {
         }
     }
 
-    fn peek(&mut self) -> io::Result<Option<Header>> {
-        while self.next.is_none() && self.left() > 0 {
-            stepwise_tensor::cancel::check();
-            let header = self.read_header()?;
-            if header.kind == Kind::Index || header.kind != Kind::Dictionary && header.values()? == 0 {
-                self.pass(header.packed_bytes.into());
-            } else {
-                self.next = Some(header);
-            }
-        }
-        Ok(self.next)
-    }
-
-    fn take(&mut self) -> io::Result<Option<Header>> {
-        self.peek()?;
-        Ok(self.next.take())
-    }
-
-    fn read_page(&mut self) -> io::Result<Option<Page>> {
-        let Some(header) = self.take()? else { return Ok(None) };
+    /// The page whose header has just been read.
+    fn read_body(&mut self, header: &Header, codec: Option<Codec>) -> io::Result<Page> {
         self.hold(header.packed_bytes.into())?;
         let packed = self.held.slice(..header.packed_bytes as usize);
         self.pass(header.packed_bytes.into());
         if header.checksum.is_some_and(|checksum| checksum as u32 != crc32fast::hash(&packed)) {
             return Err(Error::other("one of its pages does not match its checksum"));
         }
-        let bytes = match self.codec.filter(|_| header.is_compressed) {
-            Some(codec) => decompress(codec, &header, &packed)?,
+        header.page(match codec.filter(|_| header.is_compressed) {
+            Some(codec) => decompress(codec, header, &packed)?,
             None => packed,
+        })
+    }
+}
+
+impl Pages {
+    /// All of a chunk's pages.
+    pub fn new(object: Arc<Object>, chunk: &Chunk, column: &ColumnDescriptor) -> io::Result<Self> {
+        let mut span = Span { object, rest: chunk.bytes.clone(), held: Bytes::new(), is_hasty: false };
+        if chunk.is_small() {
+            span.hold(span.left())?;
+        }
+        let (codec, decoded) = (Codec::of(chunk.codec)?, Decoded::new(column));
+        let has_lists = column.max_rep_level() > 0;
+        Ok(Self { span, codec, next: None, dictionary: None, decoded, has_lists, map: None })
+    }
+
+    /// Only those from a place in the chunk's map on. The map learns where they are.
+    pub fn starting_at(mut self, map: &Arc<PageMap>, start: &Start) -> Self {
+        self.dictionary = start.dictionary.clone().map(|rest| Span { rest, ..self.span.clone() });
+        self.span.pass(start.offset - self.span.rest.start);
+        self.map = Some((map.clone(), start.rows_before));
+        self
+    }
+
+    /// Shows the map all the pages that have been fetched ahead. It decompresses only those whose headers do not count their rows.
+    pub fn scan(mut self) -> io::Result<()> {
+        self.span.is_hasty = true;
+        while let Some((map, _)) = self.map.clone()
+            && let Some(header) = self.peek()?
+        {
+            map.note_reach(self.span.rest.start + u64::from(header.packed_bytes));
+            if self.rows_in(&header)?.is_some() { self.skip_page()? } else { drop(self.read_page()?) }
+        }
+        Ok(())
+    }
+
+    fn peek(&mut self) -> io::Result<Option<Header>> {
+        while self.next.is_none() && self.span.left() > 0 {
+            stepwise_tensor::cancel::check();
+            let before = self.span.clone();
+            let header = self.span.read_header()?;
+            if matches!(header.kind, Kind::Data | Kind::DataV2) && header.values()? > 0 {
+                self.next = Some((header, before.rest.start));
+                continue;
+            }
+            self.span.pass(header.packed_bytes.into());
+            if header.kind == Kind::Dictionary {
+                self.dictionary = Some(before);
+            }
+        }
+        Ok(self.next.map(|(header, _)| header))
+    }
+
+    /// The rows of a data page, if its header says.
+    fn rows_in(&self, header: &Header) -> io::Result<Option<Rows>> {
+        let begun = match header.kind {
+            Kind::DataV2 => header.detail(3)?,
+            _ if self.has_lists => return Ok(None),
+            _ => header.values()?,
         };
-        let mut page = header.page(bytes)?;
+        Ok(Some(Rows { begun: begun.into(), begins_with_row: true }))
+    }
+
+    /// Tells the map of the page that has just been passed. It learns no more after one whose rows are in doubt.
+    fn note(&mut self, (header, offset): (Header, u64), counted: Option<Rows>) -> io::Result<()> {
+        let said = self.rows_in(&header)?;
+        let Some(((map, rows_before), rows)) = self.map.take().zip(said.or(counted)) else { return Ok(()) };
+        let encoding = header.encoding(if header.kind == Kind::Data { 2 } else { 4 });
+        let page = Passed {
+            bytes: offset..self.span.rest.start,
+            rows_before,
+            rows,
+            ends_with_row: said.is_some(),
+            is_plain: !matches!(encoding, Ok(Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY)),
+        };
+        map.note(&page)?;
+        self.map = Some((map, rows_before + rows.begun));
+        Ok(())
+    }
+
+    fn skip_page(&mut self) -> io::Result<()> {
+        self.peek()?;
+        let Some(next) = self.next.take() else { return Ok(()) };
+        self.span.pass(next.0.packed_bytes.into());
+        self.note(next, None)
+    }
+
+    fn read_page(&mut self) -> io::Result<Option<Page>> {
+        self.peek()?;
+        let Some(next) = self.next.take() else { return Ok(None) };
+        let mut page = self.span.read_body(&next.0, self.codec)?;
         if let Some(plain) = self.decoded.differences_in(&page)?.map(|values| unpack(&page, values))
             && let Page::DataPage { buf, encoding, .. } | Page::DataPageV2 { buf, encoding, .. } = &mut page
         {
             (*buf, *encoding) = (plain?, Encoding::PLAIN);
         }
-        self.decoded.reserve_for(&page)?;
-        Ok(Some(page))
+        let rows = self.decoded.reserve_for(&page)?;
+        self.note(next, rows).map(|()| Some(page))
+    }
+
+    fn read_dictionary(&mut self) -> io::Result<Option<Page>> {
+        let Some(mut span) = self.dictionary.take() else { return Ok(None) };
+        let header = span.read_header()?;
+        (header.kind == Kind::Dictionary).then_some(()).ok_or_else(corrupt)?;
+        let page = span.read_body(&header, self.codec)?;
+        self.decoded.reserve_for(&page).map(|_| Some(page))
     }
 
     fn describe_next(&mut self) -> io::Result<Option<PageMetadata>> {
         let Some(header) = self.peek()? else { return Ok(None) };
-        let is_dict = header.kind == Kind::Dictionary;
-        let num_rows = (header.kind == Kind::DataV2).then(|| header.detail(3)).transpose()?;
-        let num_levels = (!is_dict).then_some(header.values()? as usize);
-        Ok(Some(PageMetadata { num_rows: num_rows.map(|rows| rows as usize), num_levels, is_dict }))
+        let num_rows = self.rows_in(&header)?.map(|rows| rows.begun as usize);
+        Ok(Some(PageMetadata { num_rows, num_levels: Some(header.values()? as usize), is_dict: false }))
     }
 }
 
 fn decompress(codec: Codec, header: &Header, packed: &[u8]) -> io::Result<Bytes> {
-    let _memory = Reservation::of(header.bytes as usize).map_err(too_large)?;
+    let memory = Reservation::of(header.bytes as usize).map_err(too_large)?;
     let (mut bytes, plain_bytes) = (vec![0; header.bytes as usize], header.plain_bytes()?);
     let (levels, values) = bytes.split_at_mut_checked(plain_bytes).ok_or_else(corrupt)?;
     let (plain, packed) = packed.split_at_checked(plain_bytes).ok_or_else(corrupt)?;
@@ -271,7 +344,7 @@ fn decompress(codec: Codec, header: &Header, packed: &[u8]) -> io::Result<Bytes>
     if !values.is_empty() {
         codec.decompress(packed, values)?;
     }
-    Ok(Bytes::from_owner(Charged { bytes, _memory }))
+    Ok(charged(bytes, memory))
 }
 
 /// The page's levels, and then its values written out.
@@ -279,11 +352,11 @@ fn unpack(page: &Page, values: &[u8]) -> io::Result<Bytes> {
     let (levels, mut input) = (&page.buffer()[..page.buffer().len() - values.len()], Input(values));
     let differences = Differences::begin(&mut input, page.num_values() as usize)?;
     let length = levels.len() + differences.count * size_of::<i32>();
-    let _memory = Reservation::of(length).map_err(too_large)?;
+    let memory = Reservation::of(length).map_err(too_large)?;
     let mut bytes = Vec::with_capacity(length);
     bytes.extend(levels);
     differences.for_each(&mut input, |value| bytes.extend(value.to_le_bytes()))?;
-    Ok(Bytes::from_owner(Charged { bytes, _memory }))
+    Ok(charged(bytes, memory))
 }
 
 fn external(error: Error) -> ParquetError {
@@ -300,9 +373,11 @@ impl PageReader for Pages {
     }
 
     fn skip_next_page(&mut self) -> Result<()> {
-        let header = self.take().map_err(external)?;
-        self.pass(header.map_or(0, |header| header.packed_bytes.into()));
-        Ok(())
+        self.skip_page().map_err(external)
+    }
+
+    fn take_deferred_dictionary(&mut self) -> Result<Option<Page>> {
+        self.read_dictionary().map_err(external)
     }
 }
 

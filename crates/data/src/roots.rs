@@ -1,7 +1,6 @@
 //! The folders and S3 prefixes that graphs may read under.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
@@ -63,15 +62,23 @@ impl Roots {
     }
 
     pub(crate) fn open(&self, place: &str) -> Result<Object> {
-        if place.starts_with("s3://") {
-            let (bucket, name) = self.bucket_of(place)?;
-            check_outside_stores(place, name.as_ref())?;
-            return Object::in_bucket(bucket, name).map_err(|error| match error.kind() {
-                ErrorKind::TimedOut => DataError::unreachable(place, error),
-                _ => DataError::file(place, error),
-            });
+        Ok(self.open_all(&[place.into()])?.remove(0))
+    }
+
+    /// Opens files of one folder. In a bucket that takes one round trip.
+    pub(crate) fn open_all(&self, places: &[String]) -> Result<Vec<Object>> {
+        if !places.first().is_some_and(|place| place.starts_with("s3://")) {
+            let open = |place: &String| {
+                let file = blocking(|| self.open_file(place))?;
+                Object::of_file(place, file).map_err(|error| DataError::file(place, error))
+            };
+            return places.iter().map(open).collect();
         }
-        Object::of_file(blocking(|| self.open_file(place))?).map_err(|error| DataError::file(place, error))
+        let found = places.iter().map(|place| {
+            let (bucket, name) = self.bucket_of(place)?;
+            check_outside_stores(place, name.as_ref()).map(|()| (place.as_str(), bucket, name))
+        });
+        Object::in_buckets(found.collect::<Result<_>>()?)
     }
 
     /// The bucket, and the name in it.

@@ -16,7 +16,7 @@ use twox_hash::XxHash3_64;
 use crate::column::Values;
 use crate::file::ParquetFile;
 use crate::survey::for_each_file;
-use crate::{Result, Roots};
+use crate::{Result, Roots, pieces};
 
 /// The most witnesses in a data file's sample.
 const WITNESSES: usize = 32;
@@ -51,7 +51,7 @@ pub fn witnesses(
     columns: Arc<[Column]>,
 ) -> Result<Vec<Vec<u64>>> {
     for_each_file(roots, folder, names, move |roots, place, _| {
-        let file = ParquetFile::new(roots.open(&place)?, place, |_| ())?;
+        let file = ParquetFile::new(roots.open(&place)?, |_| ())?;
         unless_undecodable(rarest_rows(&file, &columns))
     })
 }
@@ -97,7 +97,7 @@ fn whole_run(hashes: &[u64]) -> u64 {
 
 fn hash_values(file: &ParquetFile, column: &Column, rows: Range<u64>) -> Result<Vec<u64>> {
     let (mut values, count) = ([Values::default()], rows.end - rows.start);
-    match file.read_columns(rows.clone(), std::slice::from_ref(column), &mut values) {
+    match pieces::read(&[(file, rows.clone())], std::slice::from_ref(column), &mut values) {
         Ok(()) => {
             Ok((0..count as usize).map(|row| XxHash3_64::oneshot(values[0].row(column, row))).collect())
         }
@@ -138,7 +138,7 @@ pub fn find_copy(
     let shared = (search.clone(), together.clone());
     let searched = for_each_file(roots, folder, names, move |roots, place, name| {
         let ((search, together), at) = (&shared, indices[&name]);
-        let file = ParquetFile::new(roots.open(&place)?, place, |_| ())?;
+        let file = ParquetFile::new(roots.open(&place)?, |_| ())?;
         let tally = unless_undecodable(search.tally(&file, at, &columns))?;
         let own: HashMap<_, _> = search.samples[at].1.iter().map(|&it| (it, tally.times(it))).collect();
         let touched: HashSet<_> = tally.hits.keys().flat_map(|it| &search.owners[it]).copied().collect();

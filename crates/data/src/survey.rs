@@ -130,7 +130,7 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
     }
     let digest = (object.bytes <= WHOLLY_HASHED_BYTES).then(|| start(object.bytes)).transpose()?;
     let (mut durations, mut index) = (BTreeMap::new(), None);
-    let file = ParquetFile::new(object, place, |bytes| {
+    let file = ParquetFile::new(object, |bytes| {
         durations = footer::note(bytes, "ARROW:schema")
             .ok()
             .flatten()
@@ -138,7 +138,7 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
             .unwrap_or_default();
         index = footer::note(bytes, "pandas").ok().flatten().and_then(unwritten_index);
     })?;
-    let catalog = Catalog::new(&file.footer.schema, &file.place);
+    let catalog = Catalog::new(&file.footer.schema, &place);
     let describe = |column: &Column| -> io::Result<_> {
         Ok(match catalog.find(&column.name)? {
             Source::Leaf(leaf) if file.is_blank(leaf) => {

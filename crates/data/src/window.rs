@@ -7,40 +7,56 @@ use stepwise_tensor::account::Reservation;
 use stepwise_tensor::{DType, Tensor, prefetch_far};
 
 use crate::column::Values;
-use crate::file::ParquetFile;
+use crate::file::{Footers, ParquetFile};
 use crate::order::{Order, WindowId};
-use crate::{Result, Roots};
+use crate::{Result, Roots, pieces};
 
 /// How many of a batch's cells are fetched before any of them is copied.
 const CELLS_AT_ONCE: usize = 64;
+/// How many of a window's files are read side by side, if they are in a bucket.
+const FILES_AT_ONCE: usize = 64;
 
 pub(crate) struct Window {
     columns: Vec<Values>,
     /// The row at each place of the shuffled order.
     rows: Vec<u32>,
     /// For all but the columns' values, which have their own.
-    _memory: Reservation,
+    memory: Reservation,
 }
 
 impl Window {
     /// Blocks while it reads and decodes. Its memory is charged to the thread's account.
-    pub fn load(roots: &Roots, dataset: &Dataset, order: &Order, id: WindowId) -> Result<Self> {
+    pub fn load(
+        roots: &Roots,
+        dataset: &Dataset,
+        order: &Order,
+        id: WindowId,
+        footers: &Footers,
+    ) -> Result<Self> {
         let ranges = order.rows(dataset, id)?;
         let count: usize = ranges.iter().map(|(_, rows)| (rows.end - rows.start) as usize).sum();
         let memory = Reservation::of(
             count * size_of::<u32>() + size_of_val(&ranges[..]) + dataset.columns.len() * size_of::<Values>(),
         )?;
         let mut columns = Vec::from_iter(dataset.columns.iter().map(|_| Values::default()));
-        for (file, rows) in ranges {
-            ParquetFile::read(
-                roots,
-                (&dataset.folder, &dataset.files[file]),
-                rows,
-                &dataset.columns,
-                &mut columns,
-            )?;
+        for ranges in ranges.chunks(if dataset.folder.starts_with("s3://") { FILES_AT_ONCE } else { 1 }) {
+            let wanted = Vec::from_iter(ranges.iter().map(|&(index, _)| (index, &dataset.files[index])));
+            let files = ParquetFile::open_all(roots, &dataset.folder, &wanted, footers)?;
+            let rows = Vec::from_iter(files.iter().zip(ranges).map(|(file, (_, rows))| (file, rows.clone())));
+            pieces::read(&rows, &dataset.columns, &mut columns)?;
+            for (file, (index, rows)) in files.iter().zip(ranges) {
+                file.check_unchanged()?;
+                // No other window of this epoch has rows of a file that lies within this one.
+                if rows.end - rows.start < file.rows {
+                    footers.keep(*index, file);
+                }
+            }
         }
-        Ok(Self { columns, rows: order.within(id, count), _memory: memory })
+        Ok(Self { columns, rows: order.within(id, count), memory })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.memory.bytes() + self.columns.iter().map(Values::memory_bytes).sum::<usize>()
     }
 }
 

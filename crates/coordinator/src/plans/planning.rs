@@ -255,7 +255,8 @@ impl Plans {
         let shardings = variables.iter().map(|id| metadata.catalog[id].sharding()).collect();
         // Other plans learn nothing from one for oversized batches.
         let is_usual = compiled.cramped_bytes.is_none();
-        if plan.model.instructions() >= cx.settings.least_repaired_instructions {
+        // A search would move replicas away from the windows of data that their tasks hold.
+        if plan.model.instructions() >= cx.settings.least_repaired_instructions || compiled.reads_data() {
             self.entry(compiled.fingerprint).precedent = Some((plan.precedent.clone(), growth));
             if is_usual && cx.state(self.id).precedents.would_keep(compiled.fingerprint.0, &plan.precedent) {
                 cx.edit(self.id, Edit::Precedent(compiled.fingerprint.0, plan.precedent.clone()));
