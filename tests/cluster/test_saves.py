@@ -71,7 +71,7 @@ def read_bytes(cluster: sw.LocalCluster, name: str) -> int:
 @pytest.mark.parametrize("how", [{}, {"shards": {"table": 3}}])
 @pytest.mark.parametrize("damaged", ["first value", "older layer", "own layer"])
 def test_a_restore_keeps_the_live_model_if_any_part_has_decayed_unnoticed(cluster, store, damaged, how):
-    table, layers = Counting(cluster, init=np.arange(640_000).reshape(-1, 16)), {}
+    table, layers = Counting(cluster, 160_000, np.arange(2_560_000).reshape(-1, 16)), {}
     for name, ids in [("first value", slice(0)), ("older layer", slice(900)), ("own layer", slice(900, 999))]:
         table.add(ids)
         checkpoint = table.session.save()
