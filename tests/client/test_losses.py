@@ -211,3 +211,13 @@ def test_a_step_that_is_run_again_does_not_use_a_variable_that_was_made_after_it
         assert (loss.keys_to_redo, loss.undone_drops) == (["first"], ["amount"])
         step.run(key="first")
         assert session.read(total) == 1
+
+
+def test_a_restore_lists_no_earlier_loss(cluster, monkeypatch):
+    with cluster.session("restored") as session:
+        sw.nn.KeyedEmbedding(g := sw.Graph(), "items", 64, 4)
+        session.compile([it[[0]] for it in g.variables.values() if it.ndim])
+        lose_a_step(session, session)
+        monkeypatch.setattr(session, "losses", lambda: pytest.fail("it listed every loss"))
+        lose_a_step(session, session)
+        assert session.read("count") == 0

@@ -83,12 +83,13 @@ def refuse_write_by_row(name: str, named: Mapping[str, Declared], is_one_number:
 
 def drop_left_indexes(session: Session) -> None:
     """Follows a restore. A plain table that it, or an unfinished one, brought back must keep no index."""
-    returned = {name for loss in session.losses() for name in loss.undone_drops}
-    held = {it.name: it for it in session.variables()} if returned else {}
-    if tables := {it for it in returned if is_by_key(it, held) and not held[it + KEYS].provenance}:
-        saved = {it.name for it in session.saved_variables()}
-        for name in sorted(it + KEYS for it in tables & saved if it + KEYS not in saved):
-            session._drop(name)
+    held = {it.name: it for it in session.variables()}
+    tables = {it for it in held if is_by_key(it, held) and not held[it + KEYS].provenance}
+    saved = {it.name for it in session.saved_variables()} if tables else set()
+    # The losses come last, since listing them costs every step that was ever undone.
+    if tables := {it for it in tables & saved if it + KEYS not in saved}:
+        for name in sorted(tables & {name for loss in session.losses() for name in loss.undone_drops}):
+            session._drop(name + KEYS)
 
 
 def _is_table(variable: Variable, operations: set[str]) -> bool:
