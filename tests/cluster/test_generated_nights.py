@@ -17,9 +17,14 @@ KEYS = sorted(
 EVENTS = ["grow", "reshard", "warm", "warm without state", "warm and larger", "fork", "restore", "rerun"]
 
 
-@pytest.fixture(scope="module")
-def cluster():
-    with sw.local(3, 2) as cluster:
+@pytest.fixture(scope="module", params=["memory", "disk"])
+def cluster(request, tmp_path_factory):
+    disk = {"disk": tmp_path_factory.mktemp("rows"), "parameter_memory": "64MiB"}
+    with sw.local(3, 2, **(disk if request.param == "disk" else {})) as cluster:
+        if request.param == "disk":
+            # This takes all the memory that a task gives to whole shards, so even the tiniest goes to disk.
+            ballast = sw.Graph().variable("ballast", (3 << 23,), shards=3)
+            cluster.session("ballast").read(ballast, [0])
         yield cluster
 
 

@@ -1,6 +1,7 @@
 """On nearly full tasks, a step that has run goes on running through saves, reads, drains and repairs.
 
 Each seed draws a model, makes its table as large as will run, and then trains while those go on.
+With a disk, the table takes three times the tasks' memory.
 The result is held to a serial run. `STEPWISE_TIGHT_SEEDS` runs more seeds.
 """
 
@@ -19,6 +20,7 @@ from waiting import eventually
 import stepwise as sw
 
 TASK_MIB, MACHINES, WIDTH = 48, 3, 64
+SEEDS = range(int(os.environ.get("STEPWISE_TIGHT_SEEDS", "3")))
 ONCE_FAILED = [33, 92, 126]
 
 
@@ -49,8 +51,8 @@ class Model:
         return {"ids": np.random.default_rng(index).integers(0, self.rows, self.batch)}
 
 
-def largest_that_runs(cluster, model):
-    for share in np.arange(0.9, 0.05, -0.1):
+def largest_that_runs(cluster, model, has_disk):
+    for share in [3] if has_disk else np.arange(0.9, 0.05, -0.1):
         session = cluster.session(f"model-{share:.1f}")
         with contextlib.suppress(sw.PlacementError, sw.StepFailed):
             step = model.compile(session, share)
@@ -85,12 +87,14 @@ def disturb(cluster, workspace, draw):
 
 
 @pytest.mark.parametrize(
-    "seed", sorted({*range(int(os.environ.get("STEPWISE_TIGHT_SEEDS", "3"))), *ONCE_FAILED})
+    ("seed", "has_disk"),
+    [*((it, False) for it in sorted({*SEEDS, *ONCE_FAILED})), *((it, True) for it in SEEDS)],
 )
-def test_a_step_that_has_run_goes_on_running(seed):
+def test_a_step_that_has_run_goes_on_running(seed, has_disk, tmp_path):
     model, memory = Model(seed), {"parameter_memory": f"{TASK_MIB}MiB", "compute_memory": "128MiB"}
+    memory |= {"disk": tmp_path} if has_disk else {}
     with sw.local(MACHINES, 1, machines=MACHINES + 1, **memory) as cluster, ThreadPoolExecutor(1) as pool:
-        step, share, losses = largest_that_runs(cluster, model)
+        step, share, losses = largest_that_runs(cluster, model, has_disk)
         print(vars(model), share)
         disturbing = pool.submit(disturb, cluster, step.session.workspace, random.Random(seed))
         while not disturbing.done():

@@ -82,7 +82,7 @@ struct AgentProcess {
 
 impl AgentProcess {
     fn start(config: AgentConfig, forks: Forks) -> Result<Self, WorkerError> {
-        let listen = config.check()?;
+        let (listen, offered_tasks) = (config.check()?, config.offered_tasks()?);
         let notice = Notice::new(config.notice, config.ready_file.clone())?;
         let upload_listen = SocketAddr::new(listen.ip(), config.upload_port);
         let AgentConfig { name, join: masters, advertise, tasks, spare, zone, security, read_roots, .. } =
@@ -90,7 +90,7 @@ impl AgentProcess {
         let poll = Poll::new()?;
         let task_count = tasks.len();
         let memory_bytes = own_memory(&tasks);
-        let mut children = Children::new(tasks.clone(), read_roots, forks, poll.registry())?;
+        let mut children = Children::new(tasks, read_roots, config.disk, forks, poll.registry())?;
         let first_mesh_token = children.end_token();
         let mesh =
             Mesh::bind(listen, security.clone(), poll.registry(), first_mesh_token).map_err(|error| {
@@ -116,7 +116,7 @@ impl AgentProcess {
             host,
             spare,
             zone,
-            tasks,
+            tasks: offered_tasks,
             health,
             workspaces: vec![],
             memo: None,

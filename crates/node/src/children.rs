@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -10,6 +11,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use stepwise_fabric::local::{AgentSignals, Channel, RegionPool, Segment};
+use stepwise_graph::TaskKind;
 use stepwise_program::TaskSpec;
 use stepwise_protocol::control::{Liveness, TaskHealth};
 use stepwise_protocol::{Incarnation, Slack};
@@ -46,6 +48,7 @@ struct Child {
 pub(super) struct Children {
     specs: Vec<TaskSpec>,
     read_roots: Vec<String>,
+    disk: Option<PathBuf>,
     forks: Forks,
     registry: Registry,
     pool: RegionPool,
@@ -68,6 +71,7 @@ impl Children {
     pub(super) fn new(
         specs: Vec<TaskSpec>,
         read_roots: Vec<String>,
+        disk: Option<PathBuf>,
         forks: Forks,
         registry: &Registry,
     ) -> io::Result<Self> {
@@ -88,6 +92,7 @@ impl Children {
             watchdogs: specs.iter().map(|_| Watchdog::default()).collect(),
             specs,
             read_roots,
+            disk,
             forks,
             registry: registry.try_clone()?,
             pool,
@@ -121,7 +126,7 @@ impl Children {
     pub(super) fn start(&mut self, index: u16) -> io::Result<Incarnation> {
         let region =
             *self.free_regions.last().ok_or_else(|| io::Error::other("shared memory is all on loan"))?;
-        let TaskSpec { ref name, speed, memory_bytes, .. } = self.specs[usize::from(index)];
+        let TaskSpec { ref name, kind, speed, memory_bytes } = self.specs[usize::from(index)];
         let (segment, channel) = (self.pool.segment(), Channel::to_task(self.pool.clone(), region)?);
         let setup = Setup {
             layout: segment.layout(),
@@ -132,6 +137,7 @@ impl Children {
             speed,
             memory_bytes,
             read_roots: self.read_roots.clone(),
+            disk: self.disk.clone().filter(|_| kind == TaskKind::Parameter),
         };
         let (incarnation, (lifeline, input)) = (new_incarnation()?, UnixStream::pair()?);
         // By this path, a task is the agent's own version even after the file has been replaced.

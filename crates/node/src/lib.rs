@@ -9,6 +9,7 @@ mod consignments;
 mod data;
 mod delays;
 mod depot_server;
+mod disk;
 mod forks;
 mod halts;
 mod heap;
@@ -70,6 +71,8 @@ pub struct AgentConfig {
     pub insecure: bool,
     /// The folders and `s3://` URLs under which graphs may read data.
     pub read_roots: Vec<String>,
+    /// The folder in which parameter tasks may keep the rows that do not fit in their memory.
+    pub disk: Option<PathBuf>,
     /// How long it may go on after SIGTERM, to be drained.
     pub notice: Duration,
     /// A file that is to exist from when the machine is ready until it is given notice.
@@ -77,6 +80,17 @@ pub struct AgentConfig {
 }
 
 impl AgentConfig {
+    /// Its tasks, with the room for shards that each offers the leader.
+    fn offered_tasks(&self) -> Result<Vec<TaskSpec>, WorkerError> {
+        let Some(folder) = &self.disk else { return Ok(self.tasks.clone()) };
+        disk::with_room_on(folder, self.tasks.clone()).map_err(|error| {
+            WorkerError::Config(format!(
+                "--disk needs a folder that takes direct I/O: {}: {error}",
+                folder.display()
+            ))
+        })
+    }
+
     /// Refuses what cannot work, and gives the address to listen at.
     fn check(&self) -> Result<SocketAddr, WorkerError> {
         let Self { listen, tasks, .. } = self;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
@@ -10,10 +11,11 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::local::{BusyCores, Channel, Layout, RegionPool, Segment, TaskSignals};
 use stepwise_trace::lag::RecentDelays;
-use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
+use stepwise_worker::{FromTask, Paging, Task, TaskOutput, ToTask};
 
 use super::affinity::WakeCore;
 use super::data::DataReader;
+use super::disk::DirectDisk;
 use super::halts::HaltWatch;
 use super::home_core::HomeCore;
 use super::lending::Helpers;
@@ -47,6 +49,7 @@ pub(super) struct Setup {
     pub(super) speed: f64,
     pub(super) memory_bytes: u64,
     pub(super) read_roots: Vec<String>,
+    pub(super) disk: Option<PathBuf>,
 }
 
 /// Runs a task until its agent goes away. `purge` has the process's allocator give its free pages back to the system.
@@ -173,8 +176,13 @@ impl TaskProcess {
         let helpers = busy_cores.map(|busy| Helpers::new(busy, index));
         let spawner = super::threads::spawner(helpers.clone(), worked, move || ringer.wake_by_ref());
         let memory_bytes = usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX);
+        let disk = setup.disk.clone().map(DirectDisk::open).transpose()?;
+        let paging = disk.map(|disk| Paging::new(Arc::new(disk), memory_bytes));
         Ok(Self {
-            task: Task::default().with_clock(super::clock).isolating_users(memory_bytes, spawner),
+            task: Task::default()
+                .with_clock(super::clock)
+                .with_disk(paging)
+                .isolating_users(memory_bytes, spawner),
             store: StoreThreads::new(waker.clone(), setup.memory_bytes),
             data: DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?, waker.clone()),
             signals,
@@ -360,6 +368,7 @@ impl TaskProcess {
                 self.channel.queue(message);
             }
             TaskOutput::Bulk(transfer) => self.bulk.push(*transfer),
+            TaskOutput::Stop(why) => return Err(io::Error::other(why)),
             TaskOutput::UseStore(location) => self.store.locate(location),
             TaskOutput::ExpectStore(identity) => self.store.expect(identity),
             TaskOutput::ShareStore(share) => self.store.share(share),

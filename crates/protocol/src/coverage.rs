@@ -19,6 +19,19 @@ pub enum Probe {
     ReaderCommittedBehindCheckpoint,
     /// A variable that a step had made again was dropped, since the step was refused.
     RefusedStepsVariableDropped,
+    // Rows on disk.
+    /// A shard asked its disk for rows that a step wants.
+    RowsReadFromDisk,
+    /// A segment of a shard's rows on disk was cleaned.
+    RowLogCleaned,
+    /// Rows were not written, since the disk had failed to take earlier ones.
+    DiskRefusedRows,
+    /// A task ended, since its disk had not given a row back.
+    DiskLostRows,
+    /// A write went beside a value that a reader had borrowed, and did not copy it.
+    WriteLaidOverReader,
+    /// A reader of an older version got the shard's own tensor, and no copy.
+    OldVersionLent,
     // Parcels.
     /// The leader forwarded a piece for a client that could not reach its agent.
     PieceForwarded,

@@ -26,7 +26,7 @@ impl Saved {
     fn new(rows: usize, width: usize) -> Self {
         let value = Tensor::zeros(DType::I64, &[rows, width]).unwrap();
         let written = Bitmap::new(rows, value.row_bytes());
-        let shard = Shard::loaded(0, value, Version::default(), written);
+        let shard = Shard::loaded(0, value.into(), Version::default(), written);
         Self { shard, rows, width, layers: Layers::default(), store: BTreeMap::new() }
     }
 
@@ -41,12 +41,8 @@ impl Saved {
 
         let oldest_first =
             self.layers.composition(0..self.rows).ranges.into_iter().map(|(_, range)| range).collect();
-        let stored = self
-            .layers
-            .iter()
-            .map(|layer| layer.bytes())
-            .sum::<u64>()
-            .min(self.shard.value().bytes().len() as u64);
+        let stored =
+            self.layers.iter().map(|layer| layer.bytes()).sum::<u64>().min(self.shard.value().size() as u64);
         let Upkeep { compacts, anchor, merges } = self.layers.upkeep(stored / 256, Version::default());
         let compaction = if compacts { Compaction::Always } else { Compaction::Deferred };
         let (folder, anchor) = (version.ticket.to_string(), anchor.unwrap_or(since));
@@ -82,7 +78,7 @@ impl Saved {
     }
 
     fn live(&self, row: usize) -> i64 {
-        self.shard.value().values::<i64>()[row * self.width]
+        self.shard.value().tensor().unwrap().values::<i64>()[row * self.width]
     }
 
     /// Checks that a restore gives the shard's value, and gives the bytes and the parts that it reads.

@@ -6,9 +6,9 @@
 use stepwise_protocol::coverage::Probe;
 use stepwise_tensor::{Result, Tensor};
 
-use super::Shard;
 use super::past::Wanted;
 use super::snapshot::{Eviction, Snapshot};
+use super::{Shard, Value, unreadable};
 
 /// A version that takes less memory than this is not worth a file.
 const LEAST_EVICTED_BYTES: usize = 256;
@@ -52,7 +52,8 @@ impl Shard {
     }
 
     fn rank(&self, kept: &Snapshot) -> (bool, bool, usize) {
-        let gain = (kept.memory_bytes() << 16) / self.original_of(kept).bytes().len().max(1);
+        let gain = (kept.memory_bytes() << 16)
+            / kept.whole.as_ref().map_or(self.value.size(), |it| it.bytes().len()).max(1);
         (kept.eviction.is_some(), kept.hinders_writes, gain)
     }
 
@@ -63,17 +64,14 @@ impl Shard {
         all.max_by_key(|(_, kept)| self.rank(kept)).map(|(at, _)| at)
     }
 
-    /// A tensor of the shape that a snapshot's version has. A sparse shard's differs from one version to the next.
-    fn original_of<'a>(&'a self, kept: &'a Snapshot) -> &'a Tensor {
-        kept.whole.as_ref().unwrap_or(&self.value)
-    }
-
     /// Writes about so many more bytes of a pinned version to disk.
     pub fn evict_slice(&mut self, bytes: usize) -> Result<()> {
         let Some(at) = self.next_to_evict() else { return Ok(()) };
         let begun = self.snapshots[at].eviction.take();
         let kept = &self.snapshots[at];
-        let original = self.original_of(kept);
+        // A sparse shard's shape differs from one version to the next.
+        let whole = kept.whole.clone().map(Value::from);
+        let original = whole.as_ref().unwrap_or(&self.value);
         let Eviction { mut file, rows } = match begun {
             Some(begun) => begun,
             None => Eviction { file: Tensor::spilled(original.dtype(), original.shape())?, rows: 0 },
@@ -83,11 +81,12 @@ impl Shard {
         let slice = start..all.min(start + bytes.div_ceil(width.max(1)));
         let out = &mut file.bytes_mut()[slice.start * width..slice.end * width];
         match self.is_sparse() {
-            true => Wanted::Range(slice.clone()).copy(original, out),
+            true => original.copy(&Wanted::Range(slice.clone()), out)?,
             false if slice.is_empty() => {}
-            false => self.copy(kept.version, &Wanted::Range(slice.clone()), out).expect("it is pinned"),
+            false => self.copy(kept.version, &Wanted::Range(slice.clone()), out).ok_or_else(unreadable)?,
         }
         file.leave_memory();
+        drop(whole);
         let kept = &mut self.snapshots[at];
         if slice.end < all {
             kept.eviction = Some(Eviction { file, rows: slice.end });

@@ -9,5 +9,6 @@ impl Shard {
         let afters = self.writes.iter().take(whole).map(|write| write.after);
         let befores = self.writes.iter().skip(1).map(|write| write.before).chain([self.head]);
         assert!(afters.zip(befores).all(|(after, next)| after == next), "a shard's undo log has a gap");
+        self.value.assert_invariants();
     }
 }

@@ -4,15 +4,21 @@
 //! and pays nothing; an older one is rebuilt from the leftovers, and an abort puts them back.
 //!
 //! A large write can be staged, undone and folded a slice at a time, and every version stays readable between slices.
+//!
+//! The newest version is a [`Value`], which may keep most of its rows on a [`Disk`]. Nothing else here depends on that.
 
 mod bitmap;
 mod changes;
 #[cfg(test)]
 mod compaction_tests;
+mod disk;
 mod eviction;
+mod fake_disk;
 mod growth;
 mod inputs;
 mod invariants;
+mod layer;
+mod lending;
 mod marks;
 mod past;
 mod replaced;
@@ -26,6 +32,7 @@ mod spill;
 mod tests;
 mod unsent;
 mod update;
+mod value;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -41,7 +48,10 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 pub use self::bitmap::Bitmap;
 use self::changes::Changes;
+pub use self::disk::{Disk, File, Request, Volume};
 pub use self::eviction::PinnedBytes;
+pub use self::fake_disk::{DiskFault, FakeDisk};
+pub use self::layer::FirstRows;
 pub use self::marks::Marks;
 use self::past::{Overwritten, SpareRoom, Wanted};
 pub use self::selection::{COMPACTION_CYCLE, COMPACTION_SLICES, Run, Selection};
@@ -50,6 +60,7 @@ pub use self::sparse::Packing;
 pub use self::spill::SpilledWrite;
 pub use self::unsent::RowBatch;
 use self::unsent::Unsent;
+pub use self::value::Value;
 
 /// A write reserves no room in this many snapshots, which are enough for a restore point and a save. They are counted as they grow.
 const UNRESERVED_SNAPSHOTS: usize = 2;
@@ -62,7 +73,7 @@ pub struct Shard {
     /// How many rows it has, if it is sparse. Each of its values is then a [`Packing`].
     sparse_rows: Option<usize>,
     /// The newest version, staged or committed.
-    value: Tensor,
+    value: Value,
     head: Version,
     /// The writes that the watermark has not passed, oldest first.
     writes: VecDeque<Write>,
@@ -112,6 +123,11 @@ fn is_restore_point(snapshot: &Snapshot, watermark: &Watermark, loaded: Version)
     watermark.restore_point.is_some_and(|point| is_at(point) || precedes(point))
 }
 
+/// For a version that is held, and yet could not be read.
+fn unreadable() -> TensorError {
+    TensorError::Invalid("the shard is on disk, and cannot be brought into memory whole".into())
+}
+
 /// The most bytes of old rows that a shard of this size keeps for its restore point. Past that, so much has changed
 /// that a rollback loads the shard instead.
 fn restore_point_limit(shard_bytes: usize) -> usize {
@@ -120,14 +136,15 @@ fn restore_point_limit(shard_bytes: usize) -> usize {
 
 impl Shard {
     /// A shard that holds only `version`, of which any row may differ from the variable's first value.
-    pub fn new(first_row: usize, value: Tensor, version: Version) -> Self {
+    pub fn new(first_row: usize, value: impl Into<Value>, version: Version) -> Self {
+        let value = value.into();
         let mut written = Bitmap::new(value.rows(), value.row_bytes());
         written.set_all();
         Self::loaded(first_row, value, version, written)
     }
 
     /// A shard that holds only `version`, which is the variable's first value except in the `written` rows.
-    pub fn loaded(first_row: usize, value: Tensor, version: Version, written: Bitmap) -> Self {
+    pub fn loaded(first_row: usize, value: Value, version: Version, written: Bitmap) -> Self {
         let first_value = written.is_clear().then_some(version);
         let changes = Changes::new(version, written);
         Self {
@@ -166,18 +183,28 @@ impl Shard {
             && (!self.is_partly_written || self.writes.back().is_some_and(|it| it.after == version))
     }
 
-    /// Whether a write in place would have to copy the whole value first.
-    pub fn is_value_shared(&mut self) -> bool {
-        !self.value.is_exclusive()
+    /// Begins to bring these rows from disk, for a read that is to come. Ids that it lacks are for that read to refuse.
+    #[inline]
+    pub fn read_ahead(&mut self, ids: &Tensor) {
+        if self.value.is_on_disk()
+            && let (Ok(rows), Some(layer)) = (self.local_rows(ids), self.value.layer_mut())
+        {
+            layer.read_ahead(&rows);
+        }
+    }
+
+    /// Has its newest version take no more memory than this, if that is on disk.
+    pub fn keep_within(&mut self, bytes: usize) {
+        self.value.keep_within(bytes);
     }
 
     /// The newest version's value, with any part of the next that has been staged.
-    pub fn value(&self) -> &Tensor {
+    pub fn value(&self) -> &Value {
         &self.value
     }
 
     /// The newest version's value, with all the rest forgotten.
-    pub fn into_value(self) -> Tensor {
+    pub fn into_value(self) -> Value {
         self.value
     }
 
@@ -236,7 +263,7 @@ impl Shard {
     ///
     /// A short burst of steps looks the same. So that of a checkpoint is timed only if the one before it did not last either.
     pub fn watch_restore_points(&mut self, now: impl Fn() -> Duration) {
-        let limit = restore_point_limit(self.value.bytes().len());
+        let limit = restore_point_limit(self.value.size());
         let is_in_doubt =
             |kept: &&mut Snapshot| self.has_outgrown_restore_point || Some(kept.version) == self.first_value;
         self.snapshots.iter_mut().filter(is_in_doubt).for_each(|kept| kept.watch_growth(limit, &now));
@@ -244,7 +271,8 @@ impl Shard {
 
     /// Whether [`Self::read`] can give `version` without a copy.
     pub fn holds_whole(&self, version: Version) -> bool {
-        matches!(self.past(version), Some((newer, None)) if self.overwritten_since(newer).all(|it| matches!(it, Overwritten::Whole(_))))
+        self.value.tensor().is_some()
+            && matches!(self.past(version), Some((newer, None)) if self.overwritten_since(newer).all(|it| matches!(it, Overwritten::Whole(_))))
     }
 
     /// How many overwritten rows any read of `version` has to look through.
@@ -259,23 +287,24 @@ impl Shard {
     }
 
     /// The whole shard as of `version`, or `None` if it does not hold that version. If it is sparse, that is a [`Packing`].
+    /// It is also `None` if there is no memory for a copy of a value that is not one tensor.
     pub fn read(&self, version: Version) -> Option<Tensor> {
         let (newer, snapshot) = self.past(version)?;
-        let mut value = self.value.clone();
+        let mut value = Value::from(self.value.to_tensor().ok()?);
         for overwritten in self.overwritten_since(newer) {
             overwritten.put_back(&mut value);
         }
         if let Some(snapshot) = snapshot {
             self.go_back_to(snapshot, &mut value);
         }
-        Some(value)
+        value.to_tensor().ok()
     }
 
     /// Turns the oldest unfolded value into a snapshot's.
-    fn go_back_to(&self, snapshot: &Snapshot, value: &mut Tensor) {
+    fn go_back_to(&self, snapshot: &Snapshot, value: &mut Value) {
         match snapshot.whole.as_ref().filter(|_| self.is_sparse()) {
-            Some(packing) => *value = packing.clone(),
-            None => snapshot.put_back_in(&Wanted::Range(0..value.rows()), value.bytes_mut()),
+            Some(packing) => *value = packing.clone().into(),
+            None => snapshot.put_back(value),
         }
     }
 
@@ -292,7 +321,7 @@ impl Shard {
                 Packing::of(&packing).gather(rows.iter().map(|row| self.first_row + row), out.bytes_mut());
                 return Ok(out);
             }
-            past::gather(&self.value, &rows, out.bytes_mut());
+            self.value.gather(&rows, out.bytes_mut())?;
             rewind::rewind_rows(self.overwritten_since(newer), snapshot, &rows, out.bytes_mut());
             Ok(out)
         };
@@ -401,7 +430,7 @@ impl Shard {
         }
         self.undo_from(newer, &mut { usize::MAX });
         Probe::ShardRewound.hit_if(self.head != old);
-        let mut value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
+        let mut value = std::mem::take(&mut self.value);
         if let Some(snapshot) = self.snapshots.iter().find(|kept| kept.version == old) {
             self.go_back_to(snapshot, &mut value);
         }
@@ -422,6 +451,7 @@ impl Shard {
     /// watermark finds room, or fewer pins.
     #[must_use]
     pub fn fold_within(&mut self, watermark: &Watermark, budget: &mut usize) -> bool {
+        self.value.settle();
         while self.writes.len() > usize::from(self.is_partly_written)
             && watermark.has_passed(self.writes[0].after.ticket)
         {
@@ -467,7 +497,7 @@ impl Shard {
 
     /// Forgets the snapshots, and the parts of one, that are no longer needed.
     fn release_snapshots(&mut self, watermark: &Watermark) {
-        let limit = restore_point_limit(self.value.bytes().len());
+        let limit = restore_point_limit(self.value.size());
         self.first_value.take_if(|first| watermark.restore_point > Some(first.ticket));
         // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
         self.snapshots.retain_mut(|kept| {
@@ -554,7 +584,7 @@ impl Shard {
         let (span, width) = (wanted.span(), self.value.row_bytes());
         let (newer, snapshot) =
             self.past_from(version, span.start).filter(|_| span.end <= self.value.rows())?;
-        wanted.copy(&self.value, out);
+        self.value.copy(wanted, out).ok()?;
         self.overwritten_since(newer).for_each(|overwritten| overwritten.put_back_in(wanted, out, width));
         snapshot.inspect(|snapshot| snapshot.put_back_in(wanted, out));
         Some(())
@@ -595,7 +625,7 @@ impl Shard {
             {
                 let left = *rows - budget.div_ceil(width);
                 let span = left * old.row_bytes()..*rows * old.row_bytes();
-                self.value.bytes_mut()[span.clone()].copy_from_slice(&old.bytes()[span]);
+                self.value.put_range(left, &old.bytes()[span]);
                 self.unsent.iter_mut().for_each(|unsent| unsent.rows.set_all());
                 (*rows, *budget, self.is_partly_written) = (left, 0, true);
                 Probe::WriteUndoneInSlices.hit();
@@ -615,10 +645,9 @@ impl Shard {
 
     fn put_back(&mut self, overwritten: &Overwritten) {
         overwritten.put_back(&mut self.value);
-        if self.value.is_spilled() {
-            let (dtype, shape) = (self.value.dtype(), self.value.shape());
-            self.value =
-                Tensor::from_bytes(dtype, shape, self.value.bytes()).expect("it was in memory before");
+        if let Some(value) = self.value.tensor_mut().filter(|it| it.is_spilled()) {
+            *value = Tensor::from_bytes(value.dtype(), value.shape(), value.bytes())
+                .expect("it was in memory before");
         }
         self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
     }

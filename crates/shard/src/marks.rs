@@ -7,9 +7,9 @@ use std::ops::Range;
 use stepwise_protocol::Version;
 use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
-use super::Shard;
 use super::bitmap::Bitmap;
 use super::changes::Changes;
+use super::{Shard, Value};
 
 /// The marks on some consecutive rows.
 #[derive(Clone)]
@@ -53,7 +53,7 @@ impl Marks {
     }
 
     /// The marks on the rows of `value`.
-    pub fn from_tensor(value: &Tensor, since: Version, tensor: &Tensor) -> Result<Self> {
+    pub fn from_tensor(value: &Value, since: Version, tensor: &Tensor) -> Result<Self> {
         let empty = Self::empty(value.rows(), value.row_bytes(), since);
         let count = empty.changed.words().count();
         if (tensor.dtype(), tensor.shape()) != (DType::I64, &[2 * count][..]) {
@@ -91,7 +91,7 @@ impl Shard {
     }
 
     /// A shard that holds only `version`, made from the rows of others that had these marks.
-    pub fn with_marks(first_row: usize, value: Tensor, version: Version, marks: Marks) -> Self {
+    pub fn with_marks(first_row: usize, value: Value, version: Version, marks: Marks) -> Self {
         assert_eq!(marks.rows, value.rows(), "the marks are of these rows");
         let mut shard = Self::loaded(first_row, value, version, Bitmap::default());
         shard.changes = Changes::resumed(marks.since, marks.changed, marks.written);

@@ -5,6 +5,7 @@ use std::ops::Range;
 use stepwise_tensor::{DType, Result, Tensor, for_each_cold_row, prefetch_output, with_row_bytes};
 
 use super::bitmap::Bitmap;
+use super::value::Value;
 
 /// What one update replaced.
 pub(super) enum Overwritten {
@@ -86,17 +87,15 @@ impl Overwritten {
         if let Self::Spilled { old, rows } = self { rows * old.row_bytes() } else { 0 }
     }
 
-    pub(super) fn put_back(&self, value: &mut Tensor) {
+    pub(super) fn put_back(&self, value: &mut Value) {
         match self {
-            Self::Spilled { old, .. } => {
-                let end = self.spilled_bytes();
-                value.bytes_mut()[..end].copy_from_slice(&old.bytes()[..end]);
-            }
-            Self::Whole(old) => *value = old.clone(),
+            Self::Spilled { old, .. } => value.put_range(0, &old.bytes()[..self.spilled_bytes()]),
+            Self::Whole(old) => *value = old.clone().into(),
             Self::Rows { rows, bytes } => {
                 let width = value.row_bytes();
-                let held = value.bytes_mut();
-                rows.iter().enumerate().rev().for_each(|(from, &to)| copy_row(held, to, bytes, from, width));
+                value.put(
+                    rows.iter().enumerate().rev().map(|(at, &row)| (row, &bytes[at * width..][..width])),
+                );
             }
         }
     }

@@ -12,10 +12,15 @@ impl Shard {
     /// Assigns or adds a `given` row for each id. On error nothing changes.
     pub(super) fn write_rows(&mut self, ids: &Tensor, given: &[u8], add: bool) -> Result<Overwritten> {
         let (dtype, width, rows) = (self.value.dtype(), self.value.row_bytes(), self.local_rows(ids)?);
-        self.value.make_exclusive()?;
+        if let Some(layer) = self.value.layer_mut() {
+            let (mut room, length) = (self.spare_room.take(rows.len() * width)?, rows.len() * width);
+            layer.write(&rows, given, add, &mut room.bytes_mut()[..length])?;
+            return Ok(Overwritten::Rows { rows, bytes: Bytes { room, length } });
+        }
+        self.value.prepare_to_write()?;
+        let held = self.value.bytes_mut().expect("it has no layer");
         let mut old = ColdBuffer::new(self.spare_room.take(rows.len() * width)?);
-        let pass =
-            Pass { held: self.value.bytes_mut(), rows: &rows, given, old: old.extend(rows.len() * width) };
+        let pass = Pass { held, rows: &rows, given, old: old.extend(rows.len() * width) };
         match dtype {
             _ if rows.is_empty() => {}
             _ if !add => with_row_bytes(

@@ -15,6 +15,7 @@ use stepwise_tensor::{DType, Result, Tensor, prefetch, prefetch_end};
 use super::bitmap::Bitmap;
 use super::growth::Growth;
 use super::past::{Overwritten, Wanted, copy_row};
+use super::value::Value;
 
 /// A snapshot keeps its old values in blocks, each for this many consecutive rows of the shard.
 const BLOCK_ROWS: usize = 1024;
@@ -265,6 +266,18 @@ impl Snapshot {
         (block.is_kept[row % BLOCK_ROWS / 64] >> (row % 64) & 1 == 1).then_some(())?;
         let position = block.rows.iter().position(|&kept| kept as usize == row % BLOCK_ROWS)?;
         Some(block.value(position, self.layout))
+    }
+
+    /// The rows in which it differs from the unfolded version, if it lists them and they are at most so many.
+    pub(super) fn listed_rows(&self, most: usize) -> Option<Vec<usize>> {
+        let is_short = self.whole.is_none() && self.kept_rows <= most;
+        is_short.then(|| self.around(0..usize::MAX).map(|(row, _)| row).collect())
+    }
+
+    /// Turns the unfolded version into this one.
+    pub(super) fn put_back(&self, value: &mut Value) {
+        self.whole.iter().for_each(|whole| value.put_range(0, whole.bytes()));
+        value.put(self.around(0..usize::MAX));
     }
 
     /// Turns `out`, which holds the `wanted` rows of the unfolded version, into those of this one.

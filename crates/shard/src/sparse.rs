@@ -137,7 +137,7 @@ impl Shard {
     pub fn sparse(rows: Range<usize>, packing: Tensor, version: Version) -> Self {
         Self {
             sparse_rows: Some(rows.len()),
-            ..Self::loaded(rows.start, packing, version, Bitmap::default())
+            ..Self::loaded(rows.start, packing.into(), version, Bitmap::default())
         }
     }
 
@@ -146,14 +146,25 @@ impl Shard {
         self.sparse_rows.is_some()
     }
 
+    /// Its newest version. Panics unless it is sparse.
+    pub fn packing(&self) -> Packing<'_> {
+        Packing::of(self.value.tensor().filter(|_| self.is_sparse()).expect("the shard is sparse"))
+    }
+
+    fn replace_packing(&mut self, new: Tensor) -> Overwritten {
+        Overwritten::Whole(std::mem::replace(self.value.tensor_mut().expect("the shard is sparse"), new))
+    }
+
     /// Whether it is sparse, and its newest version stores no row.
     pub fn is_blank(&self) -> bool {
-        self.is_sparse() && Packing::of(&self.value).ids.is_empty()
+        self.is_sparse() && self.packing().ids.is_empty()
     }
 
     /// The ascending ids and the values of the rows that are not blank in `version`, or `None` if it does not hold that.
     pub fn list_rows(&self, version: Version) -> Option<Result<[Tensor; 2]>> {
-        let value = self.read(version)?;
+        let Some(value) = self.read(version) else {
+            return self.holds(version).then(|| Err(super::unreadable()));
+        };
         if self.is_sparse() {
             return Some(unpack(&value));
         }
@@ -168,7 +179,7 @@ impl Shard {
         kind: UpdateKind,
         mut next: impl FnMut() -> Result<&'a mut Tensor>,
     ) -> Result<Overwritten> {
-        let (dtype, own, old) = (self.value.dtype(), self.rows(), Packing::of(&self.value));
+        let (dtype, own, old) = (self.value.dtype(), self.rows(), self.packing());
         let (row_shape, width) = (self.value.row_shape(), self.value.row_bytes());
         let (ids, x) = match kind {
             UpdateKind::ScatterAssign | UpdateKind::ScatterAdd => {
@@ -186,7 +197,7 @@ impl Shard {
                     && blank::is_blank(dtype, x.bytes()) =>
                 {
                     let none = old.repack(&[])?;
-                    return Ok(Overwritten::Whole(std::mem::replace(&mut self.value, none)));
+                    return Ok(self.replace_packing(none));
                 }
                 x => {
                     expect(x, dtype, &[])?;
@@ -205,7 +216,7 @@ impl Shard {
             UpdateKind::Add | UpdateKind::ScatterAdd => added(old, &ids, &x)?,
             _ => old.assigned(ids.into_iter().zip(x.bytes().chunks_exact(width)).collect())?,
         };
-        Ok(Overwritten::Whole(std::mem::replace(&mut self.value, new)))
+        Ok(self.replace_packing(new))
     }
 }
 
@@ -274,7 +285,7 @@ mod tests {
             prop_assert_eq!(shard.replaced_bytes().count(), 0);
             for (ticket, expected) in expected.iter().enumerate().rev() {
                 prop_assert_eq!(&bytes_of(&shard, ticket as u64), expected);
-                prop_assert!(shard.rewind(version(ticket as u64)) && !shard.value().is_spilled());
+                prop_assert!(shard.rewind(version(ticket as u64)) && !shard.value().to_tensor()?.is_spilled());
                 prop_assert_eq!(&bytes_of(&shard, ticket as u64), expected);
             }
         }

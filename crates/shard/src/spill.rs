@@ -13,7 +13,7 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_tensor::{Result, Tensor, TensorError, sum};
 
 use super::inputs::expect;
-use super::past::{Overwritten, copy_row};
+use super::past::{Overwritten, Wanted};
 use super::{Shard, Write};
 
 /// How many rows go at a time, when nothing runs between slices.
@@ -96,7 +96,7 @@ impl Shard {
             write.x.make_exclusive()?;
             std::mem::replace(&mut write.x, Tensor::scalar(0u8))
         };
-        self.value.make_exclusive()?;
+        self.value.prepare_to_write()?;
         write.has_begun = true;
         Ok(Overwritten::Spilled { old, rows: 0 })
     }
@@ -112,26 +112,25 @@ impl Shard {
             unreachable!("nothing else is staged between the slices of a write")
         };
         let (all, width) = (self.value.rows(), self.value.row_bytes());
+        self.value.prepare_to_write()?;
         if *rows < all {
-            let end = all.min(*rows + most);
-            let span = *rows * width..end * width;
-            let on_disk = &mut old.bytes_mut()[span.clone()];
-            if write.adds {
-                sum::add_bytes(self.value.dtype(), on_disk, &self.value.bytes()[span.clone()]);
-            }
+            let (dtype, end) = (self.value.dtype(), all.min(*rows + most));
+            let on_disk = &mut old.bytes_mut()[*rows * width..end * width];
             match write.ids {
-                Some(_) => on_disk.copy_from_slice(&self.value.bytes()[span]),
-                None => on_disk.swap_with_slice(&mut self.value.bytes_mut()[span]),
+                Some(_) => self.value.copy(&Wanted::Range(*rows..end), on_disk)?,
+                None => self.value.edit(*rows..end, |held| {
+                    if write.adds {
+                        sum::add_bytes(dtype, on_disk, held);
+                    }
+                    on_disk.swap_with_slice(held);
+                })?,
             }
             *rows = end;
         } else if let Some(ids) = &write.ids {
             let slice = write.done..ids.len().min(write.done + most);
             let targets = self.local_rows(&ids.slice_rows(slice.clone()))?;
-            let (held, given) = (self.value.bytes_mut(), write.x.bytes());
-            targets
-                .into_iter()
-                .zip(slice.clone())
-                .for_each(|(to, from)| copy_row(held, to, given, from, width));
+            let given = slice.clone().map(|from| &write.x.bytes()[from * width..][..width]);
+            self.value.put(targets.into_iter().zip(given));
             write.done = slice.end;
         }
         Ok(*rows == all && write.done == write.ids.as_ref().map_or(0, Tensor::len))

@@ -152,7 +152,7 @@ proptest! {
                 }
             }
             shard.fold(&mark);
-            prop_assert!(!shard.value().is_spilled());
+            prop_assert!(!shard.value().to_tensor()?.is_spilled());
             for (version, value) in &versions {
                 let needed = version.ticket >= mark.committed || mark.pins.contains(&version.ticket);
                 prop_assert_eq!(shard.read(*version), needed.then(|| vector(value)));
@@ -305,7 +305,7 @@ proptest! {
             prop_assert!(shard.read(version(2)).is_none_or(|read| read == vector(&known[2])));
         }
         check(&mut shard, &known[..2]);
-        prop_assert!(shard.accepts(version(1), version(4)) && shard.value() == &vector(&known[1]));
+        prop_assert!(shard.accepts(version(1), version(4)) && shard.value().tensor() == Some(&vector(&known[1])));
     }
 }
 
@@ -339,7 +339,7 @@ impl Spilling {
         let shard = &mut self.shard;
         shard.fold(&Watermark { committed: Ticket(1), pins: vec![Ticket(0)], ..Watermark::default() });
         shard.assert_invariants();
-        assert!(!shard.value().is_spilled());
+        assert!(!shard.value().to_tensor().unwrap().is_spilled());
         for (version, value) in (0..).map(Self::version).zip(&self.known) {
             let some = |rows: &[usize]| vector(&Vec::from_iter(rows.iter().map(|&row| value[row])));
             assert_eq!(shard.read(version), Some(vector(value)));
@@ -392,7 +392,10 @@ impl Spilling {
         }
         self.check();
         assert!(self.shard.accepts(Self::version(1), Self::version(3)));
-        assert_eq!((self.shard.value(), &self.copy), (&vector(&self.known[1]), &self.known[1]));
+        assert_eq!(
+            (self.shard.value().tensor(), &self.copy),
+            (Some(&vector(&self.known[1])), &self.known[1])
+        );
         slices
     }
 }
@@ -480,7 +483,7 @@ fn a_write_has_room_for_the_versions_that_are_pinned_after_it_is_staged() {
             let mut inputs = [ids(0..count), vector(&vec![1; count])];
             shard.stage(version(ticket), &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
         }
-        let room = 4 * shard.value().bytes().len();
+        let room = 4 * shard.value().size();
         let fold = |shard: &mut Shard, pins, room| {
             let charging = charging(Arc::new(Tight(room)));
             assert!(shard.fold_within(&watermark(pins), &mut { usize::MAX }));
@@ -562,7 +565,7 @@ fn a_restore_point_is_given_up_early_only_if_it_is_a_first_value_or_the_last_did
     let zeroes = || Tensor::zeros(DType::I64, &[SHARD_ROWS]).unwrap();
     let mut restored = Shard::new(0, zeroes(), Version::default());
     assert_eq!([lasts(&mut restored), lasts(&mut restored)], [Some(129), Some(17)]);
-    let mut fresh = Shard::loaded(0, zeroes(), Version::default(), Bitmap::new(SHARD_ROWS, 8));
+    let mut fresh = Shard::loaded(0, zeroes().into(), Version::default(), Bitmap::new(SHARD_ROWS, 8));
     assert_eq!(lasts(&mut fresh), Some(17));
 }
 
@@ -571,7 +574,7 @@ fn a_checkpoint_of_a_shard_that_was_never_written_outlasts_a_burst_of_steps() {
     const SHARD_ROWS: usize = 2 << 20;
     const STEP_ROWS: usize = 2 << 10;
     let (zeroes, first) = (Tensor::zeros(DType::I64, &[SHARD_ROWS]).unwrap(), Version::default());
-    let mut shard = Shard::loaded(0, zeroes, first, Bitmap::new(SHARD_ROWS, 8));
+    let mut shard = Shard::loaded(0, zeroes.into(), first, Bitmap::new(SHARD_ROWS, 8));
     // The first step wrote only other shards, and was saved.
     let restore_point = Some(Ticket(1));
     for step in 2..100 {

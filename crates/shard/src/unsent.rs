@@ -8,8 +8,9 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{StreamId, Version};
 use stepwise_tensor::{Result, Tensor};
 
+use super::Shard;
 use super::bitmap::Bitmap;
-use super::{Shard, past};
+use super::past::Wanted;
 
 /// The rows that one stream's receiver lacks.
 pub(super) struct Unsent {
@@ -119,13 +120,12 @@ impl Shard {
     pub fn take_unsent(&mut self, stream: StreamId, start: usize, bytes: usize) -> Option<Result<RowBatch>> {
         let unsent = self.unsent.as_mut().filter(|unsent| unsent.stream == stream)?;
         let width = self.value.row_bytes();
-        if self.sparse_rows.is_some() {
+        if let Some(value) = self.sparse_rows.and(self.value.tensor()) {
             if start == 0 && !self.is_partly_written && unsent.packing_received == Some(self.head) {
-                let (rows, values, exact) =
-                    (Tensor::scalar(0i64), self.value.slice_rows(0..0), Some(self.head));
+                let (rows, values, exact) = (Tensor::scalar(0i64), value.slice_rows(0..0), Some(self.head));
                 return Some(Ok(RowBatch { rows, values, next: None, exact, is_of_first_pass: false }));
             }
-            let newest = || (self.value.clone(), (!self.is_partly_written).then_some(self.head));
+            let newest = || (value.clone(), (!self.is_partly_written).then_some(self.head));
             let (packing, version) = unsent.packing.take().filter(|_| start > 0).unwrap_or_else(newest);
             let (length, end) = (packing.rows(), packing.rows().min(start + (bytes / width).max(1)));
             let (values, next) = (packing.slice_rows(start..end), (end < length).then_some(end));
@@ -154,10 +154,10 @@ impl Shard {
                 [&[run.as_ref().map_or(rows.len(), |run| run.len())], self.value.row_shape()].concat();
             let mut values = Tensor::scratch(self.value.dtype(), &shape)?;
             let rows = if let Some(run) = run {
-                values.bytes_mut().copy_from_slice(&self.value.bytes()[run.start * width..run.end * width]);
+                self.value.copy(&Wanted::Range(run.clone()), values.bytes_mut())?;
                 Tensor::scalar(run.start as i64)
             } else {
-                past::gather(&self.value, &rows, values.bytes_mut());
+                self.value.copy(&Wanted::Ascending(&rows), values.bytes_mut())?;
                 Tensor::from_slice(&[rows.len()], &Vec::from_iter(rows.iter().map(|&row| row as i64)))?
             };
             Ok(RowBatch { rows, values, next, exact, is_of_first_pass })

@@ -45,22 +45,30 @@ impl Shard {
     }
 
     fn replace(&mut self, x: &mut Tensor, add: bool) -> Result<Overwritten> {
+        self.value.flatten()?;
         let (dtype, shape) = (self.value.dtype(), self.value.shape());
         let mut new = if x.shape().is_empty() && !shape.is_empty() {
             expect(x, dtype, &[])?;
-            let mut filled = Tensor::scratch(dtype, shape)?;
+            let mut filled = self.value.room_for_all()?;
             filled.bytes_mut().chunks_exact_mut(dtype.size()).for_each(|to| to.copy_from_slice(x.bytes()));
             filled
         } else {
             expect(x, dtype, shape)?;
             std::mem::replace(x, Tensor::scalar(0u8))
         };
+        let Some(held) = self.value.tensor_mut() else {
+            return self.apply_spilled(if add {
+                SpilledWrite::adding(&mut new)
+            } else {
+                SpilledWrite::new(None, &mut new)
+            });
+        };
         // This copies what another process has only lent, which must not be kept past the step.
         let bytes = new.bytes_mut();
         if add {
-            sum::add_bytes(dtype, bytes, self.value.bytes());
+            sum::add_bytes(dtype, bytes, held.bytes());
         }
-        Ok(Overwritten::Whole(std::mem::replace(&mut self.value, new)))
+        Ok(Overwritten::Whole(std::mem::replace(held, new)))
     }
 
     fn scatter(&mut self, ids: &Tensor, x: &Tensor, add: bool) -> Result<Overwritten> {

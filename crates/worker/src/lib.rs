@@ -18,6 +18,6 @@ pub use agent::{Agent, AgentOutput, Crowd, Depot, LONGEST_DEFERRAL, Usage};
 pub use executor::{BatchRequest, Clock, Event, Executor, Job, Shards, Spawner};
 pub use fragments::SendQueues;
 pub use message::{FragmentHead, FromTask, PeerMessage, StreamMessage, ToTask};
-pub use task::{PartId, SaveBudget, Task, TaskOutput};
+pub use task::{Paging, PartId, SaveBudget, Task, TaskOutput};
 pub use thresholds::Thresholds;
 pub use watchdog::{Activity, Watchdog};

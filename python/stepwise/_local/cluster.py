@@ -42,6 +42,7 @@ def local(
     zones: int = 1,
     store: Folder | None = None,
     read_roots: Folder | Sequence[Folder] = (),
+    disk: Folder | None = None,
     shard_grace: float | None = None,
     parameter_memory: Memory = None,
     compute_memory: Memory = None,
@@ -62,6 +63,7 @@ def local(
         zones: How many zones to deal the machines out to, in turn: `zone-0` and up.
         store: Where checkpoints go instead: a folder, or an `s3://` URL. `data` remembers it.
         read_roots: The folders and `s3://` URLs under which `sw.data` may read.
+        disk: A folder where parameter tasks keep the rows that do not fit in their memory.
         shard_grace: The seconds that a shard may be unreachable before its workspace rolls back.
         parameter_memory: Each parameter task's limit, in bytes or like "4GiB". Here and below, a list is
             cycled through.
@@ -77,6 +79,7 @@ def local(
         "spares": spares,
         "zones": zones,
         "store": store,
+        "disk": disk,
         "shard-grace": shard_grace,
         "parameter-memory": parameter_memory,
         "compute-memory": compute_memory,

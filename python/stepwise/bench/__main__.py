@@ -75,6 +75,13 @@ def parser() -> argparse.ArgumentParser:
 
     add = parser.add_argument_group("the job").add_argument
     add("--shard-mb", type=POSITIVE, metavar="MB", help="the size of each shard of the table; default 50")
+    add("--disk", metavar="FOLDER", help="where the parameter tasks of a local cluster may keep rows")
+    add(
+        "--memory-share",
+        type=POSITIVE,
+        metavar="SHARE",
+        help="of larkspur's shards that their tasks have memory for; every row is written first",
+    )
     add("--copies", type=int, choices=[1, 2], help="of each shard; default 1, or 2 with --faults or --churn")
     add(
         "--input",

@@ -32,6 +32,8 @@ class Options:
     wait: float = 0.0
 
     shard_mb: float = 50.0
+    disk: str | None = None
+    memory_share: float | None = None
     copies: int | None = None
     input: str = "generated"
     input_folder: str | None = None

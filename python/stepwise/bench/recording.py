@@ -14,6 +14,7 @@ import numpy as np
 import stepwise as sw
 from stepwise.bench.job import Client, Tasks
 from stepwise.bench.options import Options
+from stepwise.bench.rows_on_disk import trained
 from stepwise.bench.training import DRAIN, Record, parse_key
 from stepwise.bench.verify import chunks, order_differences, repeatable_variables, replay, sample_stride
 
@@ -22,7 +23,7 @@ PRIVATE_OPTIONS = {"connect", "credentials", "data", "store", "input_folder", "r
 
 def write(path: str, session: sw.Session, options: Options, tasks: Tasks, record: Record) -> None:
     """Writes the committed order with a hash of each step's fetches, and a hash of each variable."""
-    history, seen = session.history(), {result.key: result for _, result in record.seen}
+    history, seen = trained(session.history()), {result.key: result for _, result in record.seen}
     flaws, steps = list(order_differences(history, record)), []
     for number, key in history:
         result = seen.get(key)

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import stepwise as sw
+from stepwise.bench import rows_on_disk
 from stepwise.bench.hostile import TASK_BYTES
 from stepwise.bench.irregular import unequal_tasks
 from stepwise.bench.job import Tasks
@@ -120,6 +121,7 @@ def open_site(options: Options) -> Iterator[Site]:
     if options.connect is None:
         settings: dict[str, Any] = {"tls": options.tls, "spares": options.spares, "store": options.store}
         settings |= unequal_tasks(options) if options.name == "irregular" else {}
+        settings |= rows_on_disk.settings(options) if options.disk or options.memory_share else {}
         if options.hostile:
             settings["parameter_memory"] = max(TASK_BYTES, int(8e6 * options.shard_mb))
         began = time.monotonic()

@@ -16,6 +16,7 @@ from stepwise.bench.churn import Strike, churn
 from stepwise.bench.job import Client, Feeds
 from stepwise.bench.night import bad_night
 from stepwise.bench.prefetch import Prefetcher
+from stepwise.bench.rows_on_disk import write_every_row
 from stepwise.bench.site import Site
 from stepwise.bench.usage import Sample
 
@@ -69,6 +70,8 @@ def train(site: Site, clients: Sequence[Client]) -> Record:
             session.compile(fetch=client.fetch, updates=client.updates, placer=site.options.placer_in_use)
             for session, client in zip(sessions, clients, strict=True)
         ]
+        if site.options.memory_share:
+            write_every_row(site.session)
         feeders = stack.enter_context(ThreadPoolExecutor(FEED_THREADS))
         threads = stack.enter_context(ThreadPoolExecutor(len(clients)))
         roles = site.processes()

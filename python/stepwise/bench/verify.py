@@ -14,6 +14,7 @@ import stepwise as sw
 from stepwise._session.pending import own_drain
 from stepwise.bench.job import Client
 from stepwise.bench.options import Options
+from stepwise.bench.rows_on_disk import trained
 from stepwise.bench.training import DRAIN, Record, parse_key
 
 CHUNK_BYTES = 64 << 20
@@ -25,7 +26,7 @@ def differences(
     session: sw.Session, clients: Sequence[Client], record: Record, options: Options
 ) -> Iterator[str]:
     """Replays the committed order, and tells of each way in which the cluster's run differs from it."""
-    history = session.history()
+    history = trained(session.history())
     yield from order_differences(history, record)
     seen = {result.key: result for _, result in record.seen}
     with sw.serial() as serial:

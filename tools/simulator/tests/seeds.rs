@@ -306,7 +306,16 @@ fn the_promises_hold_when_work_is_done_in_slices() {
         Probe::WriteUndoneInSlices,
         Probe::WriteFoldedInSlices,
         Probe::WriteWasSpilled,
+        Probe::WriteLaidOverReader,
     ] {
+        assert_reached(&summary, probe);
+    }
+}
+
+#[test]
+fn the_promises_hold_with_rows_on_disks_that_spoil_them() {
+    let summary = kept_promises(RowsOnDisk.cases(0..150));
+    for probe in [Probe::RowsReadFromDisk, Probe::RowLogCleaned, Probe::DiskLostRows] {
         assert_reached(&summary, probe);
     }
 }

@@ -187,6 +187,9 @@ pub struct Agent {
     /// A folder or s3://BUCKET/PREFIX under which graphs may read data. Repeat it for more [default: none]
     #[arg(long = "read-root", value_name = "LOCATION", env = "STEPWISE_READ_ROOT", hide_env_values = true)]
     read_roots: Vec<String>,
+    /// A folder on a local disk, where parameter tasks keep the rows that do not fit in their memory
+    #[arg(long, value_name = "FOLDER")]
+    disk: Option<PathBuf>,
     /// After SIGTERM, how long it may take to move its shards and work elsewhere before it stops anyway
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "25")]
     notice: Duration,
@@ -231,6 +234,7 @@ impl Agent {
             security,
             insecure,
             read_roots,
+            disk: self.disk,
             upload_port: self.upload_port,
             notice: self.notice,
             ready_file: self.ready_file,

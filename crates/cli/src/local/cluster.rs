@@ -46,6 +46,9 @@ pub struct Options {
     /// A folder or s3://BUCKET/PREFIX under which graphs may read data. Repeat it for more [default: none]
     #[arg(long = "read-root", value_name = "LOCATION")]
     read_roots: Vec<String>,
+    /// A folder on a local disk, where parameter tasks keep the rows that do not fit in their memory
+    #[arg(long, value_name = "FOLDER")]
+    disk: Option<PathBuf>,
     /// Use mutual TLS, with credentials made in the data folder. A cluster that has had TLS keeps it
     #[arg(long)]
     tls: bool,
@@ -117,6 +120,7 @@ pub struct Cluster {
     zones: usize,
     shard_grace: Option<Duration>,
     read_roots: Vec<String>,
+    disk: Option<PathBuf>,
     offers: Offers,
     node_credentials: Option<PathBuf>,
     nodes: Vec<Node>,
@@ -140,6 +144,7 @@ impl Cluster {
             zones: options.zones.into(),
             shard_grace: options.shard_grace,
             read_roots: options.read_roots,
+            disk: options.disk.map(std::path::absolute).transpose()?,
             nodes: Vec::new(),
             folder,
             record,
@@ -185,6 +190,7 @@ impl Cluster {
             flags.push(format!("--zone=zone-{}", agents % self.zones));
         }
         flags.extend(self.read_roots.iter().map(|root| format!("--read-root={root}")));
+        flags.extend(self.disk.iter().map(|folder| format!("--disk={}", folder.display())));
         flags.extend(machine.spare.then(|| "--spare".into()).into_iter().chain(self.offers.flags()));
         let (name, address, log) = (machine.name.clone(), self.ports.any()?, self.folder.log(&machine.name));
         self.nodes.push(Node::new(Role::Agent, name, address, log, flags));

@@ -102,7 +102,7 @@ fn no_room(room: &Room, tasks: &[usize], count: usize, bytes: u64) -> String {
     let free = || tasks.iter().map(|&task| room.free_bytes[task]);
     format!(
         "it does not fit in memory: it needs room for {count} shard(s) of {}, and the {} task(s) that may hold it \
-         have {} free in all, and at most {} on one",
+         have {} free in all, and at most {} on one. With --disk, agents keep the rest of a table on disk",
         size(bytes),
         tasks.len(),
         size(free().fold(0, u64::saturating_add)),

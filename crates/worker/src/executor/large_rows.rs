@@ -9,9 +9,9 @@ use stepwise_graph::UpdateKind;
 use stepwise_graph::ops::{Outputs, Progress};
 use stepwise_program::Action;
 use stepwise_protocol::{Ticket, Version};
-use stepwise_shard::{Shard, SpilledWrite};
+use stepwise_shard::{Shard, SpilledWrite, Value};
 use stepwise_tensor::account::Reservation;
-use stepwise_tensor::{DType, Result, Tensor, cancel};
+use stepwise_tensor::{DType, Result, Tensor, TensorError, cancel};
 
 use super::loops::Work;
 use crate::thresholds::{COPIED_BYTES, Thresholds};
@@ -29,19 +29,22 @@ pub(super) fn instead_of(
     (shard, version): (&mut Shard, Version),
     longest: f64,
 ) -> Option<Work> {
-    let (is_large, row_ns) = (is_long_to_copy(shard.value(), longest), row_ns(shard.value()));
+    let is_tensor = shard.settle();
+    let (is_large, row_ns) = (is_long_to_copy(shard.value().size(), longest), row_ns(shard.value()));
     match (action, &mut inputs[..]) {
         (Action::ReadRows(_), [ids]) if ids.len() as f64 * row_ns > longest => {
+            shard.read_ahead(ids);
             Some(Work::Rows(SlicedRead { ids: inputs.pop(), rows: None, done: 0 }))
         }
         (Action::Read(_) | Action::ReadUnlessKept(_), _)
-            if shard.is_sparse() || is_large && !shard.holds_whole(version) =>
+            if shard.is_sparse() || !is_tensor || is_large && !shard.holds_whole(version) =>
         {
-            Some(Work::Rows(SlicedRead { ids: None, rows: None, done: 0 }))
+            let rows = shard.lend(version);
+            Some(Work::Rows(SlicedRead { ids: None, done: rows.as_ref().map_or(0, Tensor::rows), rows }))
         }
         (Action::Write(_, updates), given) if !shard.is_sparse() => {
-            let is_swap = matches!((&updates[..], &*given), ([UpdateKind::Assign], [x]) if x.len() == shard.value().len());
-            let is_swap = is_swap && given[0].is_exclusive();
+            let is_swap = matches!((&updates[..], &*given), ([UpdateKind::Assign], [x]) if x.bytes().len() == shard.value().size());
+            let is_swap = is_swap && is_tensor && given[0].is_exclusive();
             // A spilled write moves the whole shard to disk, however few rows it has.
             let is_spilled = given.iter().any(Tensor::is_spilled);
             if is_swap && !is_spilled {
@@ -49,14 +52,19 @@ pub(super) fn instead_of(
             }
             let is_in_place =
                 is_swap || first_inputs(updates, given).all(|(kind, x)| is_scatter(kind) || x.is_spilled());
-            if is_large && (!is_in_place || shard.is_value_shared()) {
-                let stand_in = Shard::new(shard.rows().start, shard.value().clone(), Version::default());
-                return Some(Work::NewValue(Some(Box::new(stand_in)), std::mem::take(inputs)));
-            }
             let rows = listed_rows(updates, given);
+            if is_large && (!is_in_place || shard.is_value_shared()) {
+                if is_in_place && !is_spilled {
+                    shard.write_beside_readers(rows);
+                }
+                if let Some(value) = shard.value().tensor() {
+                    let stand_in = Shard::new(shard.rows().start, value.clone(), Version::default());
+                    return Some(Work::NewValue(Some(Box::new(stand_in)), std::mem::take(inputs)));
+                }
+            }
             // Each update of the whole shard makes a copy of it, and the memory limit is only looked at between slices.
             let copies = updates.iter().filter(|&&kind| !is_scatter(kind)).count();
-            let copied_bytes = if is_swap { 0 } else { copies * shard.value().bytes().len() };
+            let copied_bytes = if is_swap { 0 } else { copies * shard.value().size() };
             (is_spilled || rows as f64 * row_ns + copied_bytes as f64 * BYTE_NS > longest)
                 .then(|| Work::Scatter(SlicedWrite::new(updates, std::mem::take(inputs))))
         }
@@ -106,22 +114,22 @@ fn is_scatter(kind: UpdateKind) -> bool {
     matches!(kind, UpdateKind::ScatterAssign | UpdateKind::ScatterAdd)
 }
 
-fn is_long_to_copy(tensor: &Tensor, longest: f64) -> bool {
-    tensor.bytes().len() as f64 * BYTE_NS > longest
+fn is_long_to_copy(bytes: usize, longest: f64) -> bool {
+    bytes as f64 * BYTE_NS > longest
 }
 
-fn row_ns(value: &Tensor) -> f64 {
+fn row_ns(value: &Value) -> f64 {
     ROW_NS + value.row_bytes() as f64 * BYTE_NS
 }
 
-fn rows_a_slice(value: &Tensor, thresholds: &Thresholds) -> usize {
+fn rows_a_slice(value: &Value, thresholds: &Thresholds) -> usize {
     1 + (thresholds.slice_ns / row_ns(value)) as usize
 }
 
 /// Whether sending a tensor would first copy it for more than `longest` nanoseconds.
 #[inline]
 pub(super) fn is_long_to_send(tensor: &Tensor, longest: f64) -> bool {
-    is_long_to_copy(tensor, longest) && !stepwise_tensor::is_in_pool(tensor.bytes())
+    is_long_to_copy(tensor.bytes().len(), longest) && !stepwise_tensor::is_in_pool(tensor.bytes())
 }
 
 /// The same values, where they can be sent with no further copy.
@@ -146,14 +154,14 @@ pub(super) fn new_value(mut stand_in: Shard, updates: &[UpdateKind], inputs: Vec
     while matches!(write.resume(&mut stand_in, version, &Thresholds::default())?, Progress::Paused) {
         cancel::check();
     }
-    Ok(stand_in.into_value())
+    stand_in.value().to_tensor()
 }
 
 /// A write of many rows, part of the way through.
 pub(super) struct SlicedWrite {
     updates: VecDeque<UpdateKind>,
     inputs: VecDeque<Tensor>,
-    /// The update under way, if its rows are on disk. It comes before `updates`.
+    /// The update under way, if its rows or the shard's are on disk. It comes before `updates`.
     spilled: Option<Box<SpilledWrite>>,
 }
 
@@ -189,9 +197,11 @@ impl SlicedWrite {
         let kind = self.updates.pop_front().expect("it is not resumed after its last slice");
         let count = self.inputs.len().min(1 + usize::from(is_scatter(kind)));
         let mut inputs: Vec<_> = self.inputs.drain(..count).collect();
+        let value = shard.value();
+        let is_swapped = |x: &Tensor| x.is_spilled() || value.is_on_disk() && x.shape() == value.shape();
         self.spilled = match (kind, &mut inputs[..]) {
-            (UpdateKind::Assign, [x]) if x.is_spilled() => Some(Box::new(SpilledWrite::new(None, x))),
-            (UpdateKind::Add, [x]) if x.is_spilled() => Some(Box::new(SpilledWrite::adding(x))),
+            (UpdateKind::Assign, [x]) if is_swapped(x) => Some(Box::new(SpilledWrite::new(None, x))),
+            (UpdateKind::Add, [x]) if is_swapped(x) => Some(Box::new(SpilledWrite::adding(x))),
             (UpdateKind::ScatterAssign, [ids, x]) if x.is_spilled() => {
                 Some(Box::new(SpilledWrite::new(Some(ids.clone()), x)))
             }
@@ -235,6 +245,9 @@ impl SlicedRead {
             Some(ids) => (ids.len(), rows_a_slice(value, thresholds)),
             None => (shard.rows().len(), thresholds.copied_bytes.div_ceil(width.max(1))),
         };
+        if let Some(lent) = self.rows.take_if(|_| self.done == count) {
+            return Ok(Progress::Done(Outputs::from_buf([lent])));
+        }
         let rows = match (&mut self.rows, &self.ids) {
             (Some(rows), _) => rows,
             (none, Some(ids)) => {
@@ -243,7 +256,7 @@ impl SlicedRead {
             (none, None) if shard.is_sparse() => {
                 none.insert(Tensor::scratch(value.dtype(), &[&[count], value.row_shape()].concat())?)
             }
-            (none, None) => none.insert(Tensor::scratch(value.dtype(), value.shape())?),
+            (none, None) => none.insert(value.room_for_all()?),
         };
         let slice = self.done..count.min(self.done + most);
         let out = &mut rows.bytes_mut()[slice.start * width..slice.end * width];
@@ -252,7 +265,9 @@ impl SlicedRead {
             out.copy_from_slice(shard.read_rows(version, &ids).expect(AWAITED)?.bytes());
         } else {
             let first = shard.rows().start;
-            shard.copy_range(version, first + slice.start..first + slice.end, out).expect(AWAITED);
+            shard
+                .copy_range(version, first + slice.start..first + slice.end, out)
+                .ok_or_else(|| TensorError::Invalid("the shard could not be read".into()))?;
         }
         self.done = slice.end;
         Ok(if slice.end < count {

@@ -218,6 +218,11 @@ impl Turn<'_> {
             return self.registers.holds_up(self.run.position(), action, waiter);
         }
         let awaited = self.run.awaited(self.table, index, self.shards);
+        if let (Some((workspace, id, _)), Action::ReadRows(_) | Action::ReadRowsEarly(_)) = (awaited, action)
+            && let Some(shard) = self.shards.get_mut(&(workspace, id))
+        {
+            self.run.frame.inputs(self.table, index).take(1).for_each(|ids| shard.read_ahead(ids));
+        }
         awaited.inspect(|&version| self.blocked.entry(version).or_default().push(waiter)).is_some()
     }
 
@@ -280,8 +285,8 @@ impl Turn<'_> {
                         ..Failure::new(instruction.node, error)
                     },
                 )?;
-                self.is_clock_due |= large_rows::replaces_whole(action)
-                    && shard.value().bytes().len() >= LONG_INSTRUCTION_BYTES;
+                self.is_clock_due |=
+                    large_rows::replaces_whole(action) && shard.value().size() >= LONG_INSTRUCTION_BYTES;
                 if let Some(work) = large_rows::instead_of(action, inputs, (shard, version), self.longest) {
                     return Ok(Started::Deferred(work));
                 }

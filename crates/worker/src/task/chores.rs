@@ -13,6 +13,7 @@ use stepwise_protocol::control::{
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::hedging::SMALL_WRITE_BYTES;
 use stepwise_protocol::{ChoreId, Epoch, Part, Piece, ShardId, Version, WorkspaceId, without_file_names};
+use stepwise_shard::Volume;
 use stepwise_tensor::TensorError;
 
 use super::TaskOutput;
@@ -244,6 +245,13 @@ pub(super) fn invalid(error: TensorError) -> ChoreError {
     ChoreError::Invalid(error.to_string())
 }
 
+fn new_load(recipe: Recipe, volume: Option<&Volume>) -> Result<Load, ChoreError> {
+    match volume {
+        Some(volume) => Load::to_disk(recipe, volume),
+        None => Load::new(recipe),
+    }
+}
+
 fn answer(chores: &[ChoreId], outcome: &Result<ChoreOutput, ChoreError>, outputs: &mut Vec<TaskOutput>) {
     outputs.extend(chores.iter().map(|&chore| TaskOutput::Agent(FromTask::Chore(chore, outcome.clone()))));
 }
@@ -276,7 +284,7 @@ impl Chores {
     pub(super) fn coming_bytes(&self) -> usize {
         let loads =
             self.jobs.iter().map(|job| if let Work::Load(load, _) = &job.work { load.bytes() } else { 0 });
-        loads.chain(self.successors.values().map(|shard| shard.value().bytes().len())).sum()
+        loads.chain(self.successors.values().map(|shard| shard.value().memory_bytes())).sum()
     }
 
     pub(super) fn drop_preloads(&mut self) {
@@ -289,17 +297,17 @@ impl Chores {
     }
 
     /// A preload is used only if its recipe is the very same, names and checksums too.
-    fn load_for(&mut self, recipe: Recipe) -> Result<Load, ChoreError> {
+    fn load_for(&mut self, recipe: Recipe, volume: Option<&Volume>) -> Result<Load, ChoreError> {
         let preload = self.preloads.extract_if(.., |_, load| load.follows(&recipe)).next();
         Probe::ForkUsedPreload.hit_if(preload.is_some());
-        preload.map_or_else(|| Load::new(recipe), |(_, load)| Ok(*load))
+        preload.map_or_else(|| new_load(recipe, volume), |(_, load)| Ok(*load))
     }
 
-    /// `room` is what a new preload may take.
+    /// `room` is what a new preload may take, and `volume` is where a new load is to keep its rows, if not in memory.
     pub(super) fn begin(
         &mut self,
         order: ChoreOrder,
-        room: usize,
+        (room, volume): (usize, Option<&Volume>),
         now: Duration,
         shards: &mut Shards,
         outputs: &mut Vec<TaskOutput>,
@@ -347,11 +355,11 @@ impl Chores {
                         load.resume();
                         return chores.push(id);
                     }
-                    _ => self.load_for(recipe).map(|load| Work::Load(load, Destination::InUse)),
+                    _ => self.load_for(recipe, volume).map(|load| Work::Load(load, Destination::InUse)),
                 }
             }
             Chore::LoadSuccessor(recipe) => {
-                Load::new(recipe).map(|load| Work::Load(load, Destination::Successor))
+                new_load(recipe, volume).map(|load| Work::Load(load, Destination::Successor))
             }
             Chore::Save(order) if self.resume_save(id, key, version, &order, outputs) => return,
             Chore::Save(order) => {

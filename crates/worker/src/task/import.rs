@@ -385,8 +385,8 @@ impl Import {
         match &mut self.input {
             Input::Loading(load) => {
                 let loaded = std::task::ready!(load.advance(job, Version::default(), outputs))?;
-                let value = loaded.value();
-                let rows = if value.shape().is_empty() { value.reshaped(&[1]) } else { Ok(value.clone()) };
+                let value = loaded.value().to_tensor().map_err(invalid)?;
+                let rows = if value.shape().is_empty() { value.reshaped(&[1]) } else { Ok(value) };
                 self.input = Input::Held { rows: rows.map_err(invalid)?, is_last: false };
             }
             Input::Linking(links) => {
@@ -401,7 +401,7 @@ impl Import {
                 let load = match self.is_spilled() {
                     false => Load::new(window)?,
                     true => match self.on_disk(window.dtype, window.rows.len(), &window.shape) {
-                        Some(value) => Load::over(window, value),
+                        Some(value) => Load::over(window, value.into()),
                         None => return Poll::Pending,
                     },
                 };

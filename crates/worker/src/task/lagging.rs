@@ -46,7 +46,7 @@ impl LaggingCopies {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.0.values().map(|copy| copy.value().bytes().len()).sum()
+        self.0.values().map(|copy| copy.value().memory_bytes()).sum()
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -8,8 +8,8 @@ use std::task::Poll;
 use stepwise_protocol::control::{ChoreError, Recipe};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Part, Piece, Rows, Version};
-use stepwise_shard::{Bitmap, Packing, Shard};
-use stepwise_tensor::{Tensor, TensorError};
+use stepwise_shard::{Bitmap, FirstRows, Packing, Shard, Value, Volume};
+use stepwise_tensor::{DType, Tensor, TensorError};
 
 use super::TaskOutput;
 use super::chores::{PartId, SLICE_BYTES, invalid};
@@ -34,7 +34,7 @@ const NEWS_BYTES_OF_PARTS: usize = 4 << 20;
 
 pub(super) struct Load {
     recipe: Recipe,
-    value: Tensor,
+    value: Value,
     /// The ranges that the initializer has yet to fill, last first. It goes before the parts that are laid over it, and skips the first value's dense ones.
     unfilled: Vec<Range<usize>>,
     /// The ranges of rows that have been given values.
@@ -58,10 +58,27 @@ fn bytes_to_read(recipe: &Recipe) -> u64 {
     recipe.source.parts.iter().chain(&recipe.saved).map(|part| part.bytes).sum()
 }
 
+/// That of the shard.
+pub(super) fn shape_of(recipe: &Recipe) -> Vec<usize> {
+    let mut shape = recipe.shape.clone();
+    shape.first_mut().into_iter().for_each(|length| *length = recipe.rows.len());
+    shape
+}
+
 impl Load {
+    /// One that writes only the rows of parts, and those straight to a disk.
+    pub(super) fn to_disk(recipe: Recipe, volume: &Volume) -> Result<Self, ChoreError> {
+        let first = FirstRows {
+            init: recipe.source.init.clone(),
+            shape: recipe.shape.clone(),
+            start: recipe.rows.start,
+        };
+        let value = Value::on_disk(volume, recipe.dtype, &shape_of(&recipe), Some(first));
+        Ok(Self::over(recipe, value.map_err(invalid)?))
+    }
+
     pub(super) fn new(recipe: Recipe) -> Result<Self, ChoreError> {
-        let mut shape = recipe.shape.clone();
-        shape.first_mut().into_iter().for_each(|length| *length = recipe.rows.len());
+        let shape = shape_of(&recipe);
         let is_mostly_read = Tensor::bytes_for(recipe.dtype, &shape)
             .is_ok_and(|bytes| bytes_to_read(&recipe) >= bytes as u64 / 2);
         let value = match recipe.is_sparse {
@@ -69,15 +86,18 @@ impl Load {
             false if is_mostly_read => Tensor::prefaulted(recipe.dtype, &shape),
             false => Tensor::private(recipe.dtype, &shape),
         };
-        Ok(Self::over(recipe, value.map_err(invalid)?))
+        Ok(Self::over(recipe, value.map_err(invalid)?.into()))
     }
 
-    /// Lays the rows down in `value`, which is all zeroes.
-    pub(super) fn over(recipe: Recipe, value: Tensor) -> Self {
+    /// Lays the rows down in `value`, which is all zeroes, or else is on disk and has the initializer's rows.
+    pub(super) fn over(recipe: Recipe, value: Value) -> Self {
         let (mut unfilled, mut covered): (Vec<_>, _) =
             (recipe.implicit.iter().rev().cloned().collect(), Vec::new());
-        if recipe.is_sparse || recipe.source.init.is_zero() && !recipe.source.parts.is_empty() {
-            // The new value is blank or zero already, and the parts may be about to overwrite all of it.
+        if recipe.is_sparse
+            || value.is_on_disk()
+            || recipe.source.init.is_zero() && !recipe.source.parts.is_empty()
+        {
+            // The new value is blank, zero or initialized already, and the parts may be about to overwrite all of it.
             std::mem::swap(&mut unfilled, &mut covered);
         }
         let to_fill = unfilled.iter().map(|rows| (rows.len() * value.row_bytes()) as u64);
@@ -137,9 +157,13 @@ impl Load {
     ) -> Poll<Result<Shard, ChoreError>> {
         std::task::ready!(self.lay_slice(job, outputs))?;
         self.check_coverage()?;
-        let value = std::mem::replace(&mut self.value, Tensor::scalar(0u8));
+        let value = std::mem::take(&mut self.value);
         if self.recipe.is_sparse {
-            return Poll::Ready(Ok(Shard::sparse(self.recipe.rows.clone(), value, version)));
+            return Poll::Ready(Ok(Shard::sparse(
+                self.recipe.rows.clone(),
+                value.to_tensor().map_err(invalid)?,
+                version,
+            )));
         }
         let written = std::mem::take(&mut self.written);
         Poll::Ready(Ok(Shard::loaded(self.recipe.rows.start, value, version, written)))
@@ -162,6 +186,7 @@ impl Load {
         } else if let Some(piece) = self.arrived.remove(&self.laid) {
             let piece = piece.inspect_err(|_| self.failed.push(self.laid))?;
             let Part { path, bytes, .. } = self.part(self.laid).clone();
+            self.value.prepare_to_write().map_err(invalid)?;
             self.lay(&piece).map_err(|why| ChoreError::Damaged(format!("the part {path} {why}")))?;
             if self.laid >= self.recipe.source.parts.len() {
                 self.mark_written(&piece.rows);
@@ -186,12 +211,12 @@ impl Load {
 
     /// The memory that its rows take.
     pub(super) fn bytes(&self) -> usize {
-        self.value.bytes().len()
+        self.value.memory_bytes()
     }
 
     /// The position of the first of the `count` parts that is not to be asked for yet.
     fn read_ahead_until(&self, count: usize) -> usize {
-        let mut room = self.value.bytes().len() as u64 / READ_AHEAD_SHARE;
+        let mut room = self.value.memory_bytes() as u64 / READ_AHEAD_SHARE;
         let is_too_far = |&position: &usize| {
             room = room.saturating_sub(self.part(position).bytes);
             room == 0 && position >= self.laid + READ_AHEAD.start()
@@ -223,13 +248,13 @@ impl Load {
 
     fn fill_slice(&mut self, left: Range<usize>) -> Result<(), ChoreError> {
         let width = self.value.row_bytes().max(1);
-        let bytes = (self.value.bytes().len() / FILLS_A_SHARD).clamp(SLICE_BYTES, MOST_FILL_BYTES);
+        let bytes = (self.value.size() / FILLS_A_SHARD).clamp(SLICE_BYTES, MOST_FILL_BYTES);
         let rows = left.start..left.end.min(left.start + bytes.div_ceil(width));
         self.skip_filling_before(rows.end);
         let Recipe { source, dtype, shape, rows: own, .. } = &self.recipe;
         let row_bytes = self.value.row_bytes();
-        let to =
-            &mut self.value.bytes_mut()[(rows.start - own.start) * row_bytes..][..rows.len() * row_bytes];
+        let all = self.value.bytes_mut().expect("a value on disk needs no filling");
+        let to = &mut all[(rows.start - own.start) * row_bytes..][..rows.len() * row_bytes];
         // The rows are made a few at a time, so that they are still in the cache when they are copied.
         let fill = |offset: usize, to: &mut [u8]| {
             let step = SLICE_BYTES.div_ceil(width);
@@ -277,42 +302,37 @@ impl Load {
         }
         self.untold_bytes += values.bytes().len();
         let (own, width) = (self.recipe.rows.clone(), values.row_bytes());
-        if self.recipe.is_sparse {
+        if let Some(packing) = self.value.tensor().filter(|_| self.recipe.is_sparse) {
             self.value =
-                Packing::of(&self.value).overlaid(rows, values, &own).map_err(|it| it.to_string())?;
+                Packing::of(packing).overlaid(rows, values, &own).map_err(|it| it.to_string())?.into();
             return Ok(());
         }
-        let (to, from) = (self.value.bytes_mut(), values.bytes());
         match rows {
             Rows::Range(range) => {
                 let shared = range.start.max(own.start)..range.end.min(own.end);
                 let bytes = |first: usize| (shared.start - first) * width..(shared.end - first) * width;
                 if !shared.is_empty() {
-                    let from = &from[bytes(range.start)];
+                    let from = &values.bytes()[bytes(range.start)];
                     let copy = |offset: usize, to: &mut [u8]| {
                         to.copy_from_slice(&from[offset..][..to.len()]);
                         Ok(())
                     };
-                    write_in_parallel(&mut to[bytes(own.start)], 1, copy)
-                        .map_err(|error| error.to_string())?;
+                    match self.value.bytes_mut() {
+                        Some(to) => write_in_parallel(&mut to[bytes(own.start)], 1, copy)
+                            .map_err(|error| error.to_string())?,
+                        None => self.value.put_range(shared.start - own.start, from),
+                    }
                     cover(&mut self.covered, shared);
                 }
-                Ok(())
             }
-            Rows::Listed(ids) => {
-                let mut positions = 0..;
-                let copy = |id| {
-                    if let (Some(position), Ok(row)) = (positions.next(), usize::try_from(id))
-                        && own.contains(&row)
-                    {
-                        to[(row - own.start) * width..][..width]
-                            .copy_from_slice(&from[position * width..][..width]);
-                    }
-                    Ok(())
-                };
-                ids.for_each_id(copy).map_err(|error| error.to_string())
+            Rows::Listed(ids) if ids.dtype() == DType::I64 => {
+                let local = ids.values::<i64>().iter().map(|&id| (id as usize).wrapping_sub(own.start));
+                let rows = local.enumerate().filter(|&(_, row)| row < own.len());
+                self.value.put(rows.map(|(at, row)| (row, &values.bytes()[at * width..][..width])));
             }
+            Rows::Listed(ids) => return Err(format!("has ids of {}", ids.dtype())),
         }
+        Ok(())
     }
 
     fn check_coverage(&mut self) -> Result<(), ChoreError> {

@@ -6,6 +6,7 @@ mod lagging;
 mod links;
 mod load;
 mod occupancy;
+mod paging;
 mod reads;
 mod resplit;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use self::chores::Chores;
 pub use self::chores::PartId;
 use self::lagging::LaggingCopies;
 use self::occupancy::Occupancies;
+pub use self::paging::Paging;
 use self::reads::Reads;
 pub use self::save::SaveBudget;
 use self::stream::Streams;
@@ -65,6 +67,8 @@ pub enum TaskOutput {
     ReadBatch(BatchRequest),
     /// Do this when steps can spare the link. Later outputs may overtake it.
     Bulk(Box<Self>),
+    /// End the process for this reason, as if it had crashed. The task says nothing else from now on.
+    Stop(String),
 }
 
 impl From<Event> for TaskOutput {
@@ -111,6 +115,8 @@ pub struct Task {
     late_writes: LateCalls<PartId, (String, Piece)>,
     repeats: u64,
     memory_bytes: Option<usize>,
+    /// If it has a disk for rows.
+    paging: Option<Paging>,
     /// At least what the chores' preloads take. It is counted only when a chore begins, so that steps need not.
     preloaded_bytes: usize,
     reads: Reads,
@@ -153,8 +159,18 @@ impl Task {
         self
     }
 
+    /// Lets it keep rows on a disk.
+    #[must_use]
+    pub fn with_disk(mut self, paging: Option<Paging>) -> Self {
+        self.paging = paging;
+        self
+    }
+
     /// What it wants done, in order.
     pub fn outputs(&mut self) -> Vec<TaskOutput> {
+        if let Some(why) = self.paging.as_ref().and_then(Paging::loss) {
+            return vec![TaskOutput::Stop(why.into())];
+        }
         std::mem::take(&mut self.outputs)
     }
 
@@ -216,6 +232,7 @@ impl Task {
             ToTask::Uninstall(plan) => self.executor.uninstall(plan),
             ToTask::Launch(launch) => {
                 if self.executor.launch(&launch, Vec::new()) {
+                    self.paging.iter().for_each(|paging| paging.share_memory(&mut self.shards));
                     self.unfolded.push((launch.key.workspace, launch.watermark));
                     let can_wait = self.unsaved_bytes().unwrap_or(0) > 0 && !self.executor.is_cramped();
                     if self.unfolded.len() > MOST_UNFOLDED || !can_wait {
@@ -451,10 +468,15 @@ impl Task {
         let room =
             may_preload.then(|| self.room_for_preloads().saturating_sub(self.chores.preloaded_bytes()));
         let room = room.unwrap_or(0);
+        let volume = self.paging.as_ref().and_then(|it| it.volume_for(&order.chore, self.whole_bytes()));
         match order.chore {
             Chore::Copy(pass) => {
                 let base = self.lagging.take(shard);
-                self.outputs.push(self.streams.begin_pass(shard, (pass, order.id, order.version), base))
+                self.outputs.push(self.streams.begin_pass(
+                    shard,
+                    (pass, order.id, order.version),
+                    (base, volume),
+                ))
             }
             Chore::CloseStream(stream) => {
                 let now = self.now();
@@ -471,7 +493,7 @@ impl Task {
                     thresholds,
                 ));
             }
-            _ => self.chores.begin(order, room, self.now(), &mut self.shards, &mut self.outputs),
+            _ => self.chores.begin(order, (room, volume), self.now(), &mut self.shards, &mut self.outputs),
         }
         // The leader keeps no room for unfinished copies either.
         if !self.streams.unfinished.received.is_empty()
@@ -491,12 +513,19 @@ impl Task {
     /// for the parts that are being read.
     fn room_for_preloads(&self) -> usize {
         let room = self.memory_bytes.map_or(usize::MAX, |bytes| bytes - bytes / PARTS_SHARE);
-        room.saturating_sub(self.taken_bytes())
+        let room = room.saturating_sub(self.taken_bytes());
+        self.paging.as_ref().map_or(room, |paging| room.min(paging.room_beside(self.whole_bytes())))
+    }
+
+    /// What its shards take, but for the rows that those on disk have in memory, which give way.
+    fn whole_bytes(&self) -> usize {
+        let cached = self.shards.values().map(|shard| shard.value()).filter(|it| it.is_on_disk());
+        self.taken_bytes() - cached.map(|value| value.memory_bytes()).sum::<usize>()
     }
 
     /// What its shards take, with those that are on their way or set aside.
     fn taken_bytes(&self) -> usize {
-        let held: usize = self.shards.values().map(|shard| shard.value().bytes().len()).sum();
+        let held: usize = self.shards.values().map(|shard| shard.value().memory_bytes()).sum();
         let set_aside = self.lagging.bytes() + self.streams.unfinished.bytes(&self.shards);
         held + self.chores.coming_bytes() + self.streams.incoming_bytes() + set_aside
     }

@@ -41,7 +41,7 @@ impl Occupancies {
         let (all_told, mut news) = (self.0.entry(workspace).or_default(), Vec::new());
         for (&(_, id), shard) in own.filter(|(_, shard)| shard.is_sparse()) {
             let least = Occupancy::least_bytes((shard.rows().len() * shard.value().row_bytes()) as u64);
-            let (is_empty, bytes) = (shard.is_blank(), (shard.value().bytes().len() as u64).max(least));
+            let (is_empty, bytes) = (shard.is_blank(), (shard.value().size() as u64).max(least));
             let is_news = |&told: &u64| {
                 bytes > told + told / GROWTH || bytes < told / SHRINKAGE || is_empty && bytes < told
             };

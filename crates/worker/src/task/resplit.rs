@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use stepwise_protocol::control::ShardAssignment;
 use stepwise_protocol::{VariableId, Version, WorkspaceId};
-use stepwise_shard::{Marks, Packing, Shard};
-use stepwise_tensor::{Result, Tensor};
+use stepwise_shard::{Marks, Packing, Shard, Value};
+use stepwise_tensor::Result;
 
 use crate::executor::Shards;
 
@@ -82,7 +82,7 @@ fn repack(
     let (mut packings, mut end) = (Vec::new(), rows.start);
     while end < rows.end {
         let (_, shard) = held.range(..=end).next_back().filter(|(_, it)| it.rows().contains(&end))?;
-        packings.push(Packing::of(shard.value()));
+        packings.push(shard.packing());
         end = shard.rows().end;
     }
     packings.first()?;
@@ -94,7 +94,7 @@ fn by_first_row(shards: Vec<Shard>) -> BTreeMap<usize, Shard> {
 }
 
 /// Runs of one variable's rows, by their first. None crosses the edge of a shard that is wanted.
-struct Fragments(BTreeMap<usize, (Tensor, Marks)>);
+struct Fragments(BTreeMap<usize, (Value, Marks)>);
 
 impl Fragments {
     fn of(shards: impl Iterator<Item = Shard>, wanted: &[&ShardAssignment]) -> Self {
@@ -121,7 +121,7 @@ impl Fragments {
     }
 
     /// `None` unless all the rows are here.
-    fn take(&mut self, rows: &Range<usize>) -> Option<Result<(Tensor, Marks)>> {
+    fn take(&mut self, rows: &Range<usize>) -> Option<Result<(Value, Marks)>> {
         let (mut runs, mut marks, mut end) = (Vec::new(), Vec::new(), rows.start);
         while end < rows.end {
             let (run, own_marks) = self.0.remove(&end)?;
@@ -129,17 +129,7 @@ impl Fragments {
             end += run.rows();
             runs.push(run);
         }
-        let value = if runs.len() > 1 { join(runs, rows.len()) } else { Ok(runs.pop()?) };
+        let value = if runs.len() > 1 { Value::join(runs) } else { Ok(runs.pop()?) };
         Some(value.map(|value| (value, Marks::join(&marks))))
     }
-}
-
-/// Each run is let go as soon as it is copied, so this takes little more memory than they did.
-fn join(runs: Vec<Tensor>, rows: usize) -> Result<Tensor> {
-    let mut joined = Tensor::private(runs[0].dtype(), &[&[rows], runs[0].row_shape()].concat())?;
-    let mut rest = joined.bytes_mut();
-    for run in runs {
-        rest.split_off_mut(..run.bytes().len()).expect("they add up").copy_from_slice(run.bytes());
-    }
-    Ok(joined)
 }

@@ -76,7 +76,7 @@ impl Ends {
             is_sparse: self.is_sparse,
         };
         let version = self.shards[SENDER][&SHARD].head();
-        let ask = self.streams[RECEIVER].begin_pass(SHARD, (pass, ChoreId(1), version), None);
+        let ask = self.streams[RECEIVER].begin_pass(SHARD, (pass, ChoreId(1), version), (None, None));
         self.is_in_pass = true;
         self.carry(SENDER, ask);
     }
@@ -141,7 +141,10 @@ impl Ends {
 
     fn finish(&mut self) {
         self.run_pass(true);
-        assert_eq!(self.shards[RECEIVER][&SHARD].value(), self.shards[SENDER][&SHARD].value());
+        assert_eq!(
+            self.shards[RECEIVER][&SHARD].value().to_tensor(),
+            self.shards[SENDER][&SHARD].value().to_tensor()
+        );
     }
 }
 

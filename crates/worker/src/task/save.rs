@@ -11,7 +11,7 @@ use stepwise_protocol::client::SaveProgress;
 use stepwise_protocol::control::{ChoreError, ChoreOutput, SaveOrder};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{Part, Piece, Rows, Version};
-use stepwise_shard::{Run, Selection, Shard};
+use stepwise_shard::{Run, Selection, Shard, Value};
 use stepwise_tensor::{DType, Tensor};
 
 use super::TaskOutput;
@@ -106,12 +106,12 @@ impl Save {
         let selection = shard.begin_save(version, &order)?;
         Probe::LayersMerged.hit_if(selection.since() != order.since);
         let runs: Vec<_> = selection.runs().iter().rev().cloned().collect();
-        let (bytes, row_bytes) = (shard.value().bytes().len(), shard.value().row_bytes());
+        let (bytes, row_bytes) = (shard.value().size(), shard.value().row_bytes());
         let piece_bytes = (bytes / 128).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
         let longest_run = runs.iter().map(|run| run.count).max().unwrap_or(0);
         let piece_rows = piece_bytes.div_ceil(row_bytes.max(1)).min(longest_run);
         let pieces: usize = runs.iter().map(|run| run.count.div_ceil(piece_rows.max(1))).sum();
-        let affordable = bytes / BUFFERS_SHARE / piece_bytes.max(row_bytes);
+        let affordable = shard.value().memory_bytes() / BUFFERS_SHARE / piece_bytes.max(row_bytes);
         let (filling, ids, buffers, parts, pending, failed, error) = Default::default();
         Some(Self {
             folder: order.folder,
@@ -155,7 +155,7 @@ impl Save {
     }
 
     /// Begins with its buffers on disk, if that has room.
-    pub(super) fn begin_spilled(&mut self, like: &Tensor) {
+    pub(super) fn begin_spilled(&mut self, like: &Value) {
         let shape = [&[self.piece_rows], like.row_shape()].concat();
         if let Ok(buffers) =
             (0..self.buffer_count.max(1)).map(|_| Tensor::spilled(like.dtype(), &shape)).collect()

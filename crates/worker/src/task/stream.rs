@@ -12,8 +12,8 @@ use stepwise_program::TaskId;
 use stepwise_protocol::control::{Backlog, ChoreError, ChoreOutput, Pass};
 use stepwise_protocol::window::Window;
 use stepwise_protocol::{ChoreId, ShardId, StreamId, Version, WorkspaceId};
-use stepwise_shard::{Marks, Packing, RowBatch, Shard};
-use stepwise_tensor::{Tensor, TensorError};
+use stepwise_shard::{Marks, Packing, RowBatch, Shard, Value, Volume};
+use stepwise_tensor::{DType, Tensor, TensorError};
 
 use super::TaskOutput;
 use super::chores::{SLICE_BYTES, invalid};
@@ -55,7 +55,7 @@ struct Outgoing {
 
 struct Incoming {
     shard: (WorkspaceId, ShardId),
-    value: Tensor,
+    value: Value,
     /// The version that `value` had when the stream began, if it began from a lagging copy. For a sparse shard, the one that
     /// the last pass brought.
     base: Option<Version>,
@@ -100,7 +100,7 @@ impl Streams {
     }
 
     pub(super) fn incoming_bytes(&self) -> usize {
-        self.incoming.values().map(|copy| copy.value.bytes().len()).sum()
+        self.incoming.values().map(|copy| copy.value.memory_bytes()).sum()
     }
 
     /// The leader is gone. Every stream stops where it is, until the next one opens another.
@@ -175,7 +175,7 @@ impl Streams {
         &mut self,
         shard: (WorkspaceId, ShardId),
         (pass, chore, version): (Pass, ChoreId, Version),
-        lagging: Option<Shard>,
+        (lagging, volume): (Option<Shard>, Option<&Volume>),
     ) -> TaskOutput {
         let (stream, opens) = (pass.stream, !self.incoming.contains_key(&pass.stream));
         let fits = |copy: &Shard| copy.rows().start == pass.first_row && copy.value().shape() == pass.shape;
@@ -184,7 +184,7 @@ impl Streams {
         let partial = self.unfinished.received.remove(&shard).filter(is_like);
         let (mut base, mut resumes, mut earlier_pieces, mut is_rescue) = (None, Vec::new(), 0, false);
         let value = match (self.incoming.remove(&stream), lagging.filter(fits), partial) {
-            (None, ..) if pass.is_sparse => Packing::empty(pass.dtype, &pass.shape[1..]),
+            (None, ..) if pass.is_sparse => Packing::empty(pass.dtype, &pass.shape[1..]).map(Value::from),
             (Some(incoming), ..) => {
                 (base, earlier_pieces) = (incoming.base, incoming.earlier_pieces + incoming.received.len());
                 is_rescue = incoming.is_rescue;
@@ -198,7 +198,10 @@ impl Streams {
                 (resumes, is_rescue) = (copy.progress, copy.is_rescue);
                 Ok(copy.value)
             }
-            (None, None, None) => Tensor::prefaulted(pass.dtype, &pass.shape),
+            (None, None, None) => match volume {
+                Some(volume) => Value::on_disk(volume, pass.dtype, &pass.shape, None),
+                None => Tensor::prefaulted(pass.dtype, &pass.shape).map(Value::from),
+            },
         };
         TaskOutput::Agent(match value {
             Ok(value) => {
@@ -271,7 +274,7 @@ impl Streams {
         now: Duration,
         most_bytes: usize,
     ) -> Option<Vec<TaskOutput>> {
-        let least_bytes = (shard.value().bytes().len() / PIECES_A_SHARD).max(SLICE_BYTES).min(most_bytes);
+        let least_bytes = (shard.value().size() / PIECES_A_SHARD).max(SLICE_BYTES).min(most_bytes);
         let mut pieces = Vec::new();
         while let Some(outgoing) = self.outgoing.get_mut(&stream)
             && let Some(room) =
@@ -344,15 +347,23 @@ impl Streams {
                     (Ok(()), Some(_)) => Err(ChoreError::Gone),
                     (Err(error), _) => Err(invalid(error)),
                 };
-                let incoming = self.incoming.remove(&stream)?;
+                let mut incoming = self.incoming.remove(&stream)?;
                 let outcome = outcome.map(|marks| {
-                    let (value, (pass, ..)) = (incoming.value.clone(), &incoming.pass);
+                    // Only a tensor can be both a shard and the start of another stream.
+                    let shared = incoming.value.tensor().cloned();
+                    let (value, (pass, ..)) = (std::mem::take(&mut incoming.value), &incoming.pass);
                     let copy = match marks {
                         Some(marks) => Shard::with_marks(pass.first_row, value, version, marks),
-                        None => Shard::sparse(pass.first_row..pass.first_row + pass.shape[0], value, version),
+                        None => Shard::sparse(
+                            pass.first_row..pass.first_row + pass.shape[0],
+                            shared.clone().expect("a packing is a tensor"),
+                            version,
+                        ),
                     };
                     shards.insert(incoming.shard, copy);
-                    self.set_aside(incoming);
+                    if let Some(shared) = shared {
+                        self.set_aside(Incoming { value: shared.into(), ..incoming });
+                    }
                     ChoreOutput::Copied
                 });
                 Some(TaskOutput::Agent(FromTask::Chore(chore, outcome)))
@@ -386,29 +397,36 @@ impl Incoming {
     fn lay(&mut self, tensors: &[Tensor]) -> Result<(), TensorError> {
         let (size, width) = (self.value.rows(), self.value.row_bytes());
         let misfit = || TensorError::Mismatch("a piece is not of this shard".into());
-        let (rows, values) = match tensors {
+        self.value.prepare_to_write()?;
+        match tensors {
             [first, values, ..] if first.shape().len() != 1 => {
                 if let &[_, length] = first.values::<i64>()
                     && length as usize != size
                 {
                     let shape = [&[length as usize], self.value.row_shape()].concat();
-                    self.value = Tensor::private(self.value.dtype(), &shape)?;
+                    self.value = Tensor::private(self.value.dtype(), &shape)?.into();
                 }
-                let start = (first.values::<i64>()[0] as usize).saturating_mul(width);
-                let run = self.value.bytes_mut().get_mut(start..start.saturating_add(values.bytes().len()));
-                return run.map(|run| run.copy_from_slice(values.bytes())).ok_or_else(misfit);
+                let first = first.values::<i64>()[0] as usize;
+                let end = first.saturating_mul(width).saturating_add(values.bytes().len());
+                let fits = end <= self.value.size() && values.row_bytes() == width;
+                fits.then(|| self.value.put_range(first, values.bytes())).ok_or_else(misfit)
             }
-            [rows, values, ..] if values.bytes().len() == rows.len() * width => (rows, values),
-            _ => return Err(misfit()),
-        };
-        let (to, mut from) = (self.value.bytes_mut(), values.bytes());
-        rows.for_each_id(|index| {
-            let row = usize::try_from(index).ok().filter(|&row| row < size);
-            let row = row.ok_or(TensorError::OutOfRange { index, size })?;
-            to[row * width..][..width]
-                .copy_from_slice(from.split_off(..width).expect("there is a row for each"));
-            Ok(())
-        })
+            [rows, values, ..]
+                if rows.dtype() == DType::I64 && values.bytes().len() == rows.len() * width =>
+            {
+                let rows = rows.values::<i64>();
+                if let Some(&index) = rows.iter().find(|&&row| row as usize >= size) {
+                    return Err(TensorError::OutOfRange { index, size });
+                }
+                self.value.put(
+                    rows.iter()
+                        .enumerate()
+                        .map(|(at, &row)| (row as usize, &values.bytes()[at * width..][..width])),
+                );
+                Ok(())
+            }
+            _ => Err(misfit()),
+        }
     }
 }
 
@@ -435,7 +453,7 @@ mod tests {
             is_last: true,
             is_sparse: false,
         };
-        let mut link = VecDeque::from([ends[1].begin_pass(shard, (pass, ChoreId(1), version), None)]);
+        let mut link = VecDeque::from([ends[1].begin_pass(shard, (pass, ChoreId(1), version), (None, None))]);
         while let Some(output) = link.remove(link.len() / 2) {
             match output {
                 TaskOutput::Bulk(output) => link.push_back(*output),
@@ -450,7 +468,7 @@ mod tests {
                 _ => {}
             }
         }
-        shards[1].remove(&shard).map(Shard::into_value)
+        shards[1].remove(&shard).map(|copy| copy.value().to_tensor().unwrap())
     }
 
     #[test]

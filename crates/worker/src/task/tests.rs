@@ -110,7 +110,7 @@ fn it_reads_no_part_twice_unless_its_parts_are_others() {
         ask_to_load(&mut task, save);
         assert_eq!(serve(&mut task, ROWS, 100), (parts, Some(Ok(ChoreOutput::Loaded))));
         let expected: Vec<_> = (save as i64..).take(ROWS).collect();
-        assert_eq!(task.shards()[&(WORKSPACE, SHARD)].value().values::<i64>(), expected);
+        assert_eq!(task.shards()[&(WORKSPACE, SHARD)].value().to_tensor().unwrap().values::<i64>(), expected);
         assert!(task.is_idle());
     }
 }
@@ -695,7 +695,7 @@ fn reads_after_a_fork(room: usize, meanwhile: impl Fn(&mut Task, usize)) -> usiz
     give(&mut task, (WORKSPACE, 0, Priority::Normal), ChoreId(1), Chore::Load(recipe));
     let (reads, _) = serve_fork(&mut task, |_, _| {});
     let expected = Vec::from_iter((0..ROWS as i64).map(|row| (10 * row).max(1)));
-    assert_eq!(task.shards[&(WORKSPACE, SHARD)].value().values::<i64>(), expected);
+    assert_eq!(task.shards[&(WORKSPACE, SHARD)].value().to_tensor().unwrap().values::<i64>(), expected);
     assert_eq!(task.chores.preloaded_bytes(), 0);
     reads
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use stepwise_program::TaskId;
 use stepwise_protocol::control::UnfinishedCopy;
 use stepwise_protocol::{ShardId, StreamId, WorkspaceId};
-use stepwise_tensor::Tensor;
+use stepwise_shard::Value;
 
 use crate::executor::Shards;
 
@@ -26,7 +26,7 @@ pub(super) struct Unfinished {
 }
 
 pub(super) struct PartialCopy {
-    pub value: Tensor,
+    pub value: Value,
     /// See [`crate::StreamMessage::Ask`]. The stream that was under way is the last.
     pub progress: Vec<(StreamId, usize)>,
     /// Whether the sender's machine has been given notice.
@@ -41,7 +41,7 @@ impl Unfinished {
     /// What the copies take. One that has been finished shares its rows with a shard.
     pub fn bytes(&self, shards: &Shards) -> usize {
         let own = self.received.iter().filter(|(shard, _)| !shards.contains_key(shard));
-        own.map(|(_, copy)| copy.value.bytes().len()).sum()
+        own.map(|(_, copy)| copy.value.memory_bytes()).sum()
     }
 
     pub fn keep_from(&mut self, now: Duration) {

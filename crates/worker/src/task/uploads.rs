@@ -65,7 +65,7 @@ impl UploadReads {
         // An earlier read of the same step may have been refused, and then nobody would be charged for this one.
         let _charging = executor.charging_steps_of(id)?;
         self.last_read += 1;
-        let held = shards.values().map(|shard| shard.value().bytes().len());
+        let held = shards.values().map(|shard| shard.value().memory_bytes());
         let taken = held.chain(self.reads.values().map(|gather| gather.memory_bytes)).sum();
         let free_bytes = self.memory_bytes.map_or(usize::MAX, |limit| limit.saturating_sub(taken));
         match Gather::new(id, read, free_bytes.min(executor.thresholds().unspilled_bytes), executor) {

@@ -33,8 +33,9 @@ pub fn check(world: &World) -> Verdict {
         };
         let used = zones(&|name| holders.iter().any(|(machine, _)| *machine == name)).len();
         require!(used >= zones(&|_| true).len().min(held.len()), "copies", "{copies:?} are all in one zone");
-        let is_like_first =
-            |other: &&Shard| (other.head(), other.value()) == (held[0].head(), held[0].value());
+        let is_like_first = |other: &&Shard| {
+            (other.head(), other.value().to_tensor()) == (held[0].head(), held[0].value().to_tensor())
+        };
         require!(held.iter().all(is_like_first), "copies", "the copies of {shard:?} differ");
     }
     Ok(())

@@ -1,6 +1,7 @@
 //! Single tasks die or freeze, while their agent and their neighbours carry on.
 
 use stepwise_graph::TaskKind;
+use stepwise_shard::DiskFault;
 
 use super::{Fault, Harm, Injection, Injury, running_machines};
 use crate::random::Random;
@@ -35,6 +36,21 @@ pub const FREEZE: Fault = Fault {
             Injection::new(name, move |world| set_frozen(world, false))?
                 .causing([Injury::Stall(node, Some(index))]),
         )
+    },
+};
+
+/// The task finds out if it reads a row meanwhile. Otherwise the repair restarts it, since it may not find out until much later.
+pub const SPOIL_DISK: Fault = Fault {
+    name: "spoil a task's disk",
+    harm: Harm::Steps,
+    strike: |world, random| {
+        let (node, index, name) = choose(TaskKind::Parameter, world, random)?;
+        let fault = random.one_of([DiskFault::Unreadable, DiskFault::FlipsBits, DiskFault::DropsWrites]);
+        world.machine(node)?.0.disk_of(index).set_fault(Some(fault));
+        let restart = move |world: &mut World| {
+            world.machine(node).into_iter().for_each(|(machine, env)| machine.kill_task(index, env))
+        };
+        Some(Injection::new(name, restart)?.causing([Injury::Death(node, Some(index))]))
     },
 };
 

@@ -69,8 +69,10 @@ pub enum Family {
     Parcels,
     /// As in `training`, but gradients wait for two steps in dense and sparse variables.
     Delay,
-    /// Any other family, but the log keeps its earlier version for a while, as it does until the last master has been upgraded.
+    /// Any family above, but the log keeps its earlier version for a while, as it does until the last master has been upgraded.
     Upgrades,
+    /// Parameter tasks keep nearly all their rows on disks that may spoil them, among the clients and faults of another family.
+    RowsOnDisk,
 }
 
 impl std::fmt::Display for Family {

@@ -88,6 +88,8 @@ pub struct Pace {
     pub upgraded_at: Duration,
     /// With none, no work is large enough to be divided or to leave its thread.
     pub thresholds: Option<Thresholds>,
+    /// The memory that parameter tasks share out among their shards, if they have disks for the rest.
+    pub memory_beside_disk: Option<usize>,
 }
 
 impl Scenario {
@@ -123,13 +125,14 @@ impl Scenario {
             Family::Delay => Self::draw_with_delay(random),
             Family::Names => Self::draw_with_names(random),
             Family::NamedBackups => Self::draw_with_backups(random).with_namer(NAME_ONLY, random),
+            Family::RowsOnDisk => Self::draw_with_rows_on_disk(random),
             Family::Upgrades => Self::draw_with_upgrade(random).1,
         }
     }
 
     /// Also gives the family that it is otherwise of.
     pub fn draw_with_upgrade(random: &mut Random) -> (Family, Self) {
-        let others = Family::value_variants().iter().copied().filter(|&it| it != Family::Upgrades);
+        let others = Family::value_variants().iter().copied().take_while(|&it| it != Family::Upgrades);
         let family = random.pick(&Vec::from_iter(others)).expect("there are others");
         let mut scenario = Self::draw(family, random);
         scenario.pace.upgraded_at = random.around(scenario.storm);
@@ -250,6 +253,7 @@ impl Pace {
             has_parcels: false,
             upgraded_at: Duration::ZERO,
             thresholds: None,
+            memory_beside_disk: None,
             stragglers: random.one_of([0.0, 0.002, 0.02]),
         }
     }

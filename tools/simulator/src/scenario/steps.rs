@@ -50,6 +50,24 @@ impl Scenario {
         scenario
     }
 
+    pub(super) fn draw_with_rows_on_disk(random: &mut Random) -> Self {
+        use Family::{
+            Churn, Copies, Delay, Failovers, Hot, Names, Plain, Reshards, Slices, Stores, Training, Uploads,
+        };
+        let kind = random.one_of([
+            Plain, Copies, Reshards, Hot, Training, Stores, Uploads, Slices, Slices, Failovers, Churn, Names,
+            Delay,
+        ]);
+        let mut scenario = Self::draw(kind, random);
+        scenario.pace.memory_beside_disk = Some(random.one_of([0, 0, 200, 2000]));
+        if scenario.copies != super::Copies::Enough
+            && scenario.faults.iter().any(|it| it.harm >= crate::faults::Harm::Steps)
+        {
+            scenario.faults.push(crate::faults::SPOIL_DISK);
+        }
+        scenario
+    }
+
     pub(super) fn draw_with_parcels(random: &mut Random) -> Self {
         use Family::{Amnesia, Churn, Copies, Hot, Lanes, Plain, Reshards, Slices, SlowSteps, Takeovers};
         let kind = random.one_of([

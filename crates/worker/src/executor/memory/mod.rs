@@ -250,8 +250,9 @@ impl Memory {
             spillable += self.spillable_bytes(*workspace, shard);
             let own = held.entry(self.owners.get(workspace).map(|holder| holder.id)).or_default();
             let ((needed, spare), pins) = (shard.past_bytes(), shard.pinned_bytes());
-            own.values += shard.value().bytes().len();
-            pooled += if is_in_pool(shard.value().bytes()) { shard.value().bytes().len() } else { 0 };
+            own.values += shard.value().memory_bytes();
+            pooled +=
+                shard.value().tensor().map(Tensor::bytes).filter(|it| is_in_pool(it)).map_or(0, <[u8]>::len);
             own.past += needed;
             own.old_values += replaced + shard.pinned_whole_bytes();
             own.pinned_on_disk += pins.on_disk;

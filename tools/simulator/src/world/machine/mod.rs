@@ -117,6 +117,10 @@ impl Machine {
         self.tasks[index].die(env);
     }
 
+    pub fn disk_of(&self, index: usize) -> stepwise_shard::FakeDisk {
+        self.tasks[index].disk.clone()
+    }
+
     pub fn set_task_frozen(&mut self, index: usize, frozen: bool, env: &mut Env) {
         self.tasks[index].set_frozen(frozen, env);
     }

@@ -1,6 +1,7 @@
 //! A task's process, and its pipes to its agent.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_coordinator::{StoreCall, StoreOutput};
@@ -9,9 +10,11 @@ use stepwise_program::TaskSpec;
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::Slack;
 use stepwise_protocol::control::{ChoreError, TaskHealth};
+use stepwise_protocol::coverage::Probe;
+use stepwise_shard::FakeDisk;
 use stepwise_tensor::Tensor;
 use stepwise_trace::downtime::Downtime;
-use stepwise_worker::{Activity, FromTask, Task, TaskOutput, ToTask, Watchdog};
+use stepwise_worker::{Activity, FromTask, Paging, Task, TaskOutput, ToTask, Watchdog};
 
 use super::TICK;
 use super::threads::Threads;
@@ -32,6 +35,7 @@ pub struct TaskProcess {
     pub task: Task,
     pub incarnation: Incarnation,
     pub lag: Duration,
+    pub disk: FakeDisk,
     threads: Threads,
     machine: ProcessId,
     index: u16,
@@ -66,8 +70,11 @@ impl TaskProcess {
                 .with_thresholds(thresholds)
                 .isolating_users(spec.memory_bytes as usize, threads.spawner());
         }
+        let disk = FakeDisk::default();
+        let memory = env.pace.memory_beside_disk.filter(|_| spec.kind == TaskKind::Parameter);
         Self {
-            task,
+            task: task.with_disk(memory.map(|bytes| Paging::new(Arc::new(disk.clone()), bytes))),
+            disk,
             threads,
             lag: Duration::ZERO,
             incarnation: Incarnation(env.random.bits()),
@@ -229,6 +236,10 @@ impl TaskProcess {
                 self.said.push(message);
             }
             TaskOutput::Bulk(transfer) => self.perform(*transfer, env),
+            TaskOutput::Stop(_) => {
+                Probe::DiskLostRows.hit();
+                self.die(env)
+            }
             TaskOutput::ExpectStore(identity) => self.store = Some(identity),
             TaskOutput::UseStore(_) | TaskOutput::ShareStore(_) => {}
             TaskOutput::ReadBatch(_) | TaskOutput::ReadFile(..) => {

@@ -1,0 +1,356 @@
+//! A task's disk for rows: files with direct I/O, and one thread that keeps many requests in flight.
+//!
+//! It uses Linux's native asynchronous I/O, which is as quick here as io_uring, and which containers allow by default.
+#![allow(unsafe_code)]
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::{fs, io};
+
+use rustix::fs::{Mode, OFlags};
+use stepwise_graph::TaskKind;
+use stepwise_program::TaskSpec;
+use stepwise_shard::{Disk, File, Request};
+
+/// Direct I/O goes in whole pages of this size, which every disk takes.
+const PAGE_BYTES: usize = 4096;
+/// How many transfers a task has at its disk at once.
+const DEPTH: usize = 128;
+/// The largest of them. The kernel joins those that follow each other.
+const TRANSFER_BYTES: usize = 16 << 10;
+/// Rows take up to this many times their size on disk, with their checksums and the garbage among them.
+const BYTES_A_ROW_BYTE: u64 = 2;
+/// A task has on disk at most this many times its memory, since each row there leaves an entry in an index.
+const MOST_DISK_A_MEMORY: u64 = 16;
+
+/// The tasks as the leader is to see them: each parameter task has room for its share of what is free in `folder`, too.
+pub(super) fn with_room_on(folder: &Path, mut tasks: Vec<TaskSpec>) -> io::Result<Vec<TaskSpec>> {
+    fs::create_dir_all(folder)?;
+    DirectDisk::open(folder.into())?.create()?.write(0, Arc::new(vec![0; PAGE_BYTES])).wait()?;
+    let space = rustix::fs::statvfs(folder)?;
+    let holders = Vec::from_iter(tasks.iter_mut().filter(|task| task.kind == TaskKind::Parameter));
+    let share = space.f_bavail * space.f_frsize / BYTES_A_ROW_BYTE / holders.len().max(1) as u64;
+    for task in holders {
+        task.memory_bytes =
+            share.clamp(task.memory_bytes, task.memory_bytes.saturating_mul(MOST_DISK_A_MEMORY));
+    }
+    Ok(tasks)
+}
+
+pub(super) struct DirectDisk {
+    folder: PathBuf,
+    jobs: mpsc::Sender<Job>,
+}
+
+struct DirectFile {
+    /// It is here until this is dropped.
+    file: Option<Arc<fs::File>>,
+    jobs: mpsc::Sender<Job>,
+}
+
+type Outcome = io::Result<Vec<u8>>;
+
+struct Answer(mpsc::Receiver<Outcome>, Option<Outcome>);
+
+/// One read or write.
+struct Job {
+    file: Arc<fs::File>,
+    /// What has yet to be asked of the disk, last first.
+    spans: Vec<Range<u64>>,
+    /// How many bytes of the spans have been, and in how many transfers that have not ended.
+    asked: usize,
+    in_flight: usize,
+    written: Option<Arc<Vec<u8>>>,
+    outcome: Outcome,
+    answer: mpsc::Sender<Outcome>,
+}
+
+impl DirectDisk {
+    pub(super) fn open(folder: PathBuf) -> io::Result<Self> {
+        let ((jobs, queue), engine) = (mpsc::channel(), Engine::new()?);
+        std::thread::Builder::new().name("disk".into()).spawn(move || engine.run(&queue))?;
+        Ok(Self { folder, jobs })
+    }
+}
+
+impl Disk for DirectDisk {
+    fn page_bytes(&self) -> usize {
+        PAGE_BYTES
+    }
+
+    fn create(&self) -> io::Result<Box<dyn File>> {
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
+        let file = rustix::fs::open(&self.folder, flags, Mode::RUSR | Mode::WUSR)?;
+        Ok(Box::new(DirectFile { file: Some(Arc::new(file.into())), jobs: self.jobs.clone() }))
+    }
+}
+
+impl DirectFile {
+    fn begin(&self, mut spans: Vec<Range<u64>>, written: Option<Arc<Vec<u8>>>) -> Box<dyn Request> {
+        let read_bytes = if written.is_some() { 0 } else { spans.iter().map(|it| it.end - it.start).sum() };
+        let ((answer, outcome), file) =
+            (mpsc::channel(), self.file.clone().expect("it has not been dropped"));
+        spans.reverse();
+        let job = Job {
+            file,
+            spans,
+            asked: 0,
+            in_flight: 0,
+            written,
+            outcome: Ok(vec![0; read_bytes as usize]),
+            answer,
+        };
+        // If the thread has gone, the job is dropped, and the answer says so.
+        drop(self.jobs.send(job));
+        Box::new(Answer(outcome, None))
+    }
+}
+
+impl File for DirectFile {
+    fn read(&self, spans: Vec<Range<u64>>) -> Box<dyn Request> {
+        self.begin(spans, None)
+    }
+
+    fn write(&self, offset: u64, bytes: Arc<Vec<u8>>) -> Box<dyn Request> {
+        let span = offset..offset + bytes.len() as u64;
+        self.begin(vec![span], Some(bytes))
+    }
+}
+
+impl Drop for DirectFile {
+    /// Freeing a file takes about 0.2 s for each GiB. If the system refuses a thread, it is freed here.
+    fn drop(&mut self) {
+        let file = self.file.take();
+        drop(std::thread::Builder::new().name("free-rows".into()).spawn(move || drop(file)));
+    }
+}
+
+impl Request for Answer {
+    fn is_done(&mut self) -> bool {
+        self.1 = self.1.take().or_else(|| self.0.try_recv().ok());
+        self.1.is_some()
+    }
+
+    fn wait(self: Box<Self>) -> Outcome {
+        self.1.or_else(|| self.0.recv().ok()).unwrap_or_else(|| Err(io::Error::other("its thread has ended")))
+    }
+}
+
+/// The kernel's `struct io_event`.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+struct Event {
+    slot: u64,
+    request: u64,
+    result: i64,
+    unused: i64,
+}
+
+/// One transfer, between the disk and its own part of the engine's buffer.
+#[derive(Default)]
+struct Slot {
+    job: usize,
+    pages: Range<u64>,
+    /// The parts of those that the job wants, and where in its bytes the first goes.
+    pieces: Vec<Range<u64>>,
+    position: usize,
+}
+
+struct Engine {
+    context: libc::c_ulong,
+    buffer: memmap2::MmapMut,
+    slots: Vec<Slot>,
+    free: Vec<usize>,
+    /// In the order that they came. They are numbered from `first_job`, and those before `next_job` have nothing left to ask.
+    jobs: VecDeque<Job>,
+    first_job: usize,
+    next_job: usize,
+}
+
+/// Makes a system call again if a signal interrupts it.
+fn uninterrupted(call: impl Fn() -> libc::c_long) -> io::Result<usize> {
+    loop {
+        match usize::try_from(call()).map_err(|_| io::Error::last_os_error()) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+impl Engine {
+    fn new() -> io::Result<Self> {
+        let mut context: libc::c_ulong = 0;
+        let place = &raw mut context;
+        // SAFETY: the kernel writes only the context.
+        uninterrupted(|| unsafe { libc::syscall(libc::SYS_io_setup, DEPTH, place) })?;
+        let (buffer, slots) =
+            (memmap2::MmapMut::map_anon(DEPTH * TRANSFER_BYTES)?, (0..DEPTH).map(|_| Slot::default()));
+        let (jobs, first_job, next_job) = Default::default();
+        Ok(Self {
+            context,
+            buffer,
+            slots: slots.collect(),
+            free: (0..DEPTH).collect(),
+            jobs,
+            first_job,
+            next_job,
+        })
+    }
+
+    fn run(mut self, queue: &mpsc::Receiver<Job>) {
+        while let Ok(job) = queue.recv() {
+            self.jobs.push_back(job);
+            while !self.jobs.is_empty() {
+                self.jobs.extend(queue.try_iter());
+                self.submit();
+                self.reap();
+                while let Some(job) = self.jobs.pop_front_if(|job| job.spans.is_empty() && job.in_flight == 0)
+                {
+                    self.first_job += 1;
+                    self.next_job = self.next_job.max(self.first_job);
+                    drop(job.answer.send(job.outcome));
+                }
+            }
+        }
+    }
+
+    /// Fills a free slot with the next transfer, if there is one that may begin.
+    fn prepare(&mut self) -> Option<libc::iocb> {
+        while self.jobs.get(self.next_job - self.first_job)?.spans.is_empty() {
+            self.next_job += 1;
+        }
+        let (earlier, job) =
+            (self.jobs.range(..self.next_job - self.first_job), &self.jobs[self.next_job - self.first_job]);
+        // A write may replace what an earlier read of its file has yet to get.
+        if job.written.is_some()
+            && earlier
+                .into_iter()
+                .any(|it| it.in_flight > 0 && it.written.is_none() && Arc::ptr_eq(&it.file, &job.file))
+        {
+            return None;
+        }
+        let (number, page) = (self.free.pop()?, PAGE_BYTES as u64);
+        let (slot, job) = (&mut self.slots[number], &mut self.jobs[self.next_job - self.first_job]);
+        let first = job.spans.last()?.start / page * page;
+        (slot.job, slot.position, slot.pages) = (self.next_job, job.asked, first..first);
+        slot.pieces.clear();
+        let limit = first + TRANSFER_BYTES as u64;
+        while let Some(span) =
+            job.spans.pop_if(|it| (first..limit.min(slot.pages.end + 2 * page)).contains(&it.start))
+        {
+            let end = span.end.min(limit);
+            slot.pieces.push(span.start..end);
+            slot.pages.end = slot.pages.end.max(end.next_multiple_of(page));
+            job.asked += (end - span.start) as usize;
+            job.spans.extend((end < span.end).then_some(end..span.end));
+        }
+        job.in_flight += 1;
+        let bytes = &mut self.buffer[number * TRANSFER_BYTES..][..(slot.pages.end - first) as usize];
+        job.written.iter().for_each(|all| bytes.copy_from_slice(&all[slot.position..job.asked]));
+        // SAFETY: it is plain numbers, of which zero is the default.
+        let mut request: libc::iocb = unsafe { std::mem::zeroed() };
+        (request.aio_data, request.aio_lio_opcode) = (number as u64, job.written.is_some().into());
+        (request.aio_fildes, request.aio_offset) = (job.file.as_raw_fd() as u32, first as i64);
+        (request.aio_buf, request.aio_nbytes) = (bytes.as_mut_ptr() as u64, bytes.len() as u64);
+        Some(request)
+    }
+
+    fn submit(&mut self) {
+        let requests = Vec::from_iter(std::iter::from_fn(|| self.prepare()));
+        let (pointers, mut sent) = (Vec::from_iter(requests.iter().map(std::ptr::from_ref)), 0);
+        while let rest @ [_, ..] = &pointers[sent..] {
+            // SAFETY: each request is for its slot's part of the buffer, which nothing else touches until it has ended, and
+            // its job keeps its file open. The buffer outlives every request, since `run` returns only when none is left.
+            match uninterrupted(|| unsafe {
+                libc::syscall(libc::SYS_io_submit, self.context, rest.len(), rest.as_ptr())
+            }) {
+                Ok(count) => sent += count,
+                Err(error) => {
+                    self.end(requests[sent].aio_data as usize, Err(error));
+                    sent += 1;
+                }
+            }
+        }
+    }
+
+    /// Waits for some of the transfers that are in flight.
+    fn reap(&mut self) {
+        let mut events = [Event::default(); DEPTH];
+        let (least, room, no_timeout) =
+            ((DEPTH - self.free.len()).div_ceil(4), events.as_mut_ptr(), std::ptr::null::<u8>());
+        // SAFETY: the kernel writes at most so many events.
+        let count = uninterrupted(|| unsafe {
+            libc::syscall(libc::SYS_io_getevents, self.context, least, DEPTH, room, no_timeout)
+        });
+        for &Event { slot, result, .. } in &events[..count.expect("the context and the events are sound")] {
+            self.end(
+                slot as usize,
+                u64::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result as i32)),
+            );
+        }
+    }
+
+    fn end(&mut self, number: usize, moved: io::Result<u64>) {
+        let Slot { job, ref pages, ref pieces, mut position } = self.slots[number];
+        let job = &mut self.jobs[job - self.first_job];
+        match (moved, &mut job.outcome) {
+            (Err(error), _) => job.outcome = Err(error),
+            (Ok(bytes), _) if bytes < pages.end - pages.start => {
+                let kind =
+                    job.written.as_ref().map_or(io::ErrorKind::UnexpectedEof, |_| io::ErrorKind::StorageFull);
+                job.outcome = Err(kind.into());
+            }
+            (Ok(_), Ok(out)) if job.written.is_none() => {
+                for piece in pieces {
+                    let (start, length) =
+                        ((piece.start - pages.start) as usize, (piece.end - piece.start) as usize);
+                    out[position..][..length]
+                        .copy_from_slice(&self.buffer[number * TRANSFER_BYTES + start..][..length]);
+                    position += length;
+                }
+            }
+            _ => {}
+        }
+        job.in_flight -= 1;
+        self.free.push(number);
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        // SAFETY: it waits for any request that is in flight, and the buffer goes only after that.
+        unsafe { libc::syscall(libc::SYS_io_destroy, self.context) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_give_any_spans_as_they_were_before_the_writes_that_follow() {
+        let folder = tempfile::tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap();
+        let file = DirectDisk::open(folder.path().into()).unwrap().create().unwrap();
+        let contents =
+            |turn: usize| Arc::new(Vec::from_iter((0..4 << 20).map(|at: usize| (at % 251 + turn) as u8)));
+        file.write(0, contents(0)).wait().unwrap();
+        let repeated = [7..20_000, 7..20_000, 16_380..16_390, 100_000..3_000_001];
+        let spans = Vec::from_iter(
+            repeated.into_iter().chain((0..900).map(|n| 3_100_000 + n * n..3_100_136 + n * n)),
+        );
+        let turns = Vec::from_iter(
+            (1..4).map(|turn| (file.read(spans.clone()), file.write(0, contents(turn)).wait())),
+        );
+        for (turn, (read, written)) in turns.into_iter().enumerate() {
+            let all = contents(turn);
+            let expected =
+                Vec::from_iter(spans.iter().map(|it| &all[it.start as usize..it.end as usize])).concat();
+            assert!(written.is_ok() && read.wait().unwrap() == expected);
+        }
+        assert!(file.read(vec![0..1, 5 << 20..6 << 20]).wait().is_err());
+        assert!(file.write(1, contents(0)).wait().is_err());
+    }
+}

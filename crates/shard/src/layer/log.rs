@@ -1,0 +1,306 @@
+//! The rows that a layer has on disk: a file of segments, each filled in memory and written whole.
+//!
+//! So a row costs one small read when it is wanted, and a share of a large write when it leaves memory. A record that is no
+//! longer its row's is garbage. The emptiest segment is cleaned, by appending its rows again, once there is too much of that.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use stepwise_protocol::coverage::Probe;
+use stepwise_tensor::{Result, TensorError};
+
+use super::index::FRAME_BIT;
+use crate::disk::{File, Request, Volume};
+
+/// A segment is one part in this many of its shard, within limits.
+const SEGMENTS_A_SHARD: usize = 1024;
+/// The largest segment, unless its rows are larger.
+const MOST_SEGMENT_BYTES: usize = 1 << 20;
+/// A segment has at least this many rows, if they fit in the largest.
+const LEAST_RECORDS: usize = 4;
+/// A write of rows waits for the disk while this many segments are on their way there.
+const MOST_UNWRITTEN: usize = 4;
+/// Cleaning begins once the segments in use could hold this many hundredths of the rows that they have.
+const CLEANED_FROM_PERCENT: usize = 150;
+/// At this many hundredths, writes of rows wait for it.
+const MOST_PERCENT: usize = 175;
+/// A record is a checksum, a row's number and then the row.
+const HEADER_BYTES: usize = 8;
+
+#[derive(Default)]
+struct Segment {
+    /// How many of its records are their rows'.
+    live: u32,
+    /// How often it has been filled. Checksums cover that, so a write that the disk has dropped is found out.
+    generation: u32,
+    /// Whether it is being filled, written or cleaned.
+    is_busy: bool,
+}
+
+struct Unwritten {
+    segment: u32,
+    bytes: Arc<Vec<u8>>,
+    /// None if the last try has failed.
+    request: Option<Box<dyn Request>>,
+}
+
+/// Records that the disk has been asked for.
+pub(super) struct Read {
+    /// For each, what its checksum starts from, its row, and the caller's name for it.
+    wanted: Vec<(u32, u32, u32)>,
+    request: Box<dyn Request>,
+}
+
+/// A segment that has been read for cleaning.
+pub(super) struct Cleaned {
+    segment: u32,
+    bytes: Vec<u8>,
+}
+
+pub(super) struct Log {
+    pub volume: Volume,
+    file: Box<dyn File>,
+    record_bytes: usize,
+    segment_bytes: usize,
+    /// How many records a segment has. They are numbered through the file, and a record's number is its *place*.
+    records: u32,
+    segments: Vec<Segment>,
+    free: Vec<u32>,
+    live: usize,
+    open: Option<(u32, Vec<u8>)>,
+    unwritten: VecDeque<Unwritten>,
+    cleaning: Option<(u32, Box<dyn Request>)>,
+    /// Why the first of `unwritten` has failed, if it has.
+    write_error: Option<String>,
+}
+
+fn checksum(seed: u32, row_and_value: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+    hasher.update(row_and_value);
+    hasher.finalize().to_le_bytes()
+}
+
+/// A record's row and value, if it is whole.
+fn decode(seed: u32, record: &[u8]) -> Option<(u32, &[u8])> {
+    let (sum, rest) = record.split_first_chunk()?;
+    let (row, value) = rest.split_first_chunk()?;
+    (*sum == checksum(seed, rest)).then_some((u32::from_le_bytes(*row), value))
+}
+
+fn unusable(error: impl std::fmt::Display) -> TensorError {
+    TensorError::Invalid(format!("the task's disk for rows (--disk) cannot be written: {error}"))
+}
+
+impl Log {
+    pub fn new(volume: &Volume, rows: usize, width: usize) -> Result<Self> {
+        let record_bytes = HEADER_BYTES + width;
+        let wanted =
+            (rows * width / SEGMENTS_A_SHARD).max(LEAST_RECORDS * record_bytes).min(MOST_SEGMENT_BYTES);
+        let segment_bytes = wanted.max(record_bytes).next_multiple_of(volume.disk.page_bytes());
+        Ok(Self {
+            file: volume.disk.create().map_err(unusable)?,
+            volume: volume.clone(),
+            record_bytes,
+            segment_bytes,
+            records: (segment_bytes / record_bytes) as u32,
+            segments: Vec::new(),
+            free: Vec::new(),
+            live: 0,
+            open: None,
+            unwritten: VecDeque::new(),
+            cleaning: None,
+            write_error: None,
+        })
+    }
+
+    /// The memory that it takes, with as many buffers as it usually may.
+    pub fn memory_bytes(&self) -> usize {
+        let buffers = self.segments.len().min(2 + MOST_UNWRITTEN.max(self.unwritten.len()));
+        buffers * self.segment_bytes + size_of_val(&self.segments[..])
+    }
+
+    fn seed(&self, place: u32) -> u32 {
+        self.segments[(place / self.records) as usize].generation.wrapping_mul(0x9e37_79b1) ^ place
+    }
+
+    fn span(&self, place: u32) -> Range<u64> {
+        let (segment, position) = (u64::from(place / self.records), u64::from(place % self.records));
+        let start = segment * self.segment_bytes as u64 + position * self.record_bytes as u64;
+        start..start + self.record_bytes as u64
+    }
+
+    /// Gives the new record's place. It never fails: what the disk will not take stays in memory.
+    pub fn append(&mut self, row: usize, value: &[u8]) -> u32 {
+        let (segment, mut bytes) = self.open.take().unwrap_or_else(|| self.open_segment());
+        let (start, place) = (bytes.len(), segment * self.records + (bytes.len() / self.record_bytes) as u32);
+        bytes.extend_from_slice(&(u64::from(row as u32) << 32).to_le_bytes());
+        bytes.extend_from_slice(value);
+        let sum = checksum(self.seed(place), &bytes[start + 4..]);
+        bytes[start..start + 4].copy_from_slice(&sum);
+        self.segments[segment as usize].live += 1;
+        self.live += 1;
+        if (place + 1).is_multiple_of(self.records) {
+            bytes.resize(self.segment_bytes, 0);
+            let bytes = Arc::new(bytes);
+            let request = self.write_error.is_none().then(|| self.write(segment, &bytes));
+            self.unwritten.push_back(Unwritten { segment, bytes, request });
+            self.collect_writes();
+        } else {
+            self.open = Some((segment, bytes));
+        }
+        place
+    }
+
+    fn open_segment(&mut self) -> (u32, Vec<u8>) {
+        let number = self.free.pop().unwrap_or_else(|| {
+            self.segments.push(Segment::default());
+            assert!(
+                self.segments.len() * (self.records as usize) < FRAME_BIT as usize,
+                "writes stop long before"
+            );
+            self.segments.len() as u32 - 1
+        });
+        let segment = &mut self.segments[number as usize];
+        assert!(segment.live == 0 && !segment.is_busy, "only garbage is overwritten");
+        (segment.generation, segment.is_busy) = (segment.generation.wrapping_add(1), true);
+        (number, Vec::with_capacity(self.segment_bytes))
+    }
+
+    fn write(&self, segment: u32, bytes: &Arc<Vec<u8>>) -> Box<dyn Request> {
+        self.file.write(self.span(segment * self.records).start, bytes.clone())
+    }
+
+    /// Lets go of the segments that have been written, and waits while too many have not. It stops at one that has failed.
+    fn collect_writes(&mut self) {
+        while let (count, Some(first)) = (self.unwritten.len(), self.unwritten.front_mut())
+            && let Some(request) = first.request.take_if(|it| count > MOST_UNWRITTEN || it.is_done())
+        {
+            let segment = first.segment;
+            match request.wait() {
+                Ok(_) => {
+                    self.unwritten.pop_front();
+                    self.end_work_on(segment);
+                }
+                Err(error) => self.write_error = Some(error.to_string()),
+            }
+        }
+    }
+
+    /// Fails if more rows could be neither written nor kept. It first tries again the writes that have failed.
+    pub fn check_room(&mut self) -> Result<()> {
+        if let Some(why) = self.volume.loss() {
+            return Err(TensorError::Invalid(why.into()));
+        }
+        while self.write_error.is_some() {
+            let Some(Unwritten { segment, bytes, request }) = self.unwritten.front_mut() else {
+                self.write_error = None;
+                break;
+            };
+            let (segment, bytes, request) = (*segment, bytes.clone(), request.take());
+            let again = || self.write(segment, &bytes).wait();
+            request.and_then(|it| it.wait().ok()).map_or_else(again, Ok).map_err(|error| {
+                Probe::DiskRefusedRows.hit();
+                unusable(error)
+            })?;
+            self.unwritten.pop_front();
+            self.end_work_on(segment);
+        }
+        let has_numbers = self.segments.len() * (self.records as usize) < FRAME_BIT as usize / 4 * 3;
+        has_numbers.then_some(()).ok_or_else(|| unusable("one shard has too many rows, so use more shards"))
+    }
+
+    fn end_work_on(&mut self, number: u32) {
+        let segment = &mut self.segments[number as usize];
+        segment.is_busy = false;
+        self.free.extend((segment.live == 0).then_some(number));
+    }
+
+    /// Makes a record garbage.
+    #[inline]
+    pub fn release(&mut self, place: u32) {
+        let segment = &mut self.segments[(place / self.records) as usize];
+        segment.live -= 1;
+        self.live -= 1;
+        self.free.extend((segment.live == 0 && !segment.is_busy).then_some(place / self.records));
+    }
+
+    /// A record's value, if that is still in memory.
+    #[inline]
+    pub fn buffered(&self, place: u32) -> Option<&[u8]> {
+        let number = place / self.records;
+        self.segments[number as usize].is_busy.then_some(())?;
+        let open = self.open.iter().map(|(segment, bytes)| (*segment, bytes));
+        let mut all = open.chain(self.unwritten.iter().map(|it| (it.segment, &*it.bytes)));
+        let (_, bytes) = all.find(|&(segment, _)| segment == number)?;
+        Some(&bytes[(place % self.records) as usize * self.record_bytes..][HEADER_BYTES..self.record_bytes])
+    }
+
+    /// Asks for at least one record, of which none is [buffered](Self::buffered). Each has its place, its row and a name.
+    pub fn read(&self, mut wanted: Vec<(u32, u32, u32)>) -> Read {
+        wanted.sort_unstable();
+        let mut spans = Vec::from_iter(wanted.iter().map(|&(place, ..)| self.span(place)));
+        spans.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
+        wanted.iter_mut().for_each(|(place, ..)| *place = self.seed(*place));
+        Read { wanted, request: self.file.read(spans) }
+    }
+
+    /// Waits for a read, and gives each name with its value. It gives none for a row that is lost, and the volume then says so.
+    ///
+    /// Rule: no row comes from the disk unless its checksum shows it to be the very record that was written.
+    pub fn finish(&self, Read { wanted, request }: Read, mut take: impl FnMut(u32, Option<&[u8]>)) {
+        let bytes = request.wait().inspect_err(|error| self.volume.note_loss(error)).unwrap_or_default();
+        let mut records = bytes.chunks_exact(self.record_bytes);
+        for (seed, row, name) in wanted {
+            let found = records.next().and_then(|record| decode(seed, record)).filter(|it| it.0 == row);
+            if found.is_none() {
+                self.volume.note_loss("a row does not match its checksum");
+            }
+            take(name, found.map(|(_, value)| value));
+        }
+    }
+
+    fn has_garbage(&self, percent: usize) -> bool {
+        let used = (self.segments.len() - self.free.len()).saturating_sub(2 + MOST_UNWRITTEN);
+        self.free.len() <= MOST_UNWRITTEN && used * self.records as usize * 100 > self.live * percent
+    }
+
+    /// Has a segment read if one is to be cleaned, and gives it once it has come or must be waited for.
+    pub fn next_to_clean(&mut self) -> Option<Cleaned> {
+        let is_sound = self.write_error.is_none() && self.volume.loss().is_none();
+        if self.cleaning.is_none() && is_sound && self.has_garbage(CLEANED_FROM_PERCENT) {
+            let idle = (0..).zip(&mut self.segments).filter(|(_, it)| !it.is_busy && it.live > 0);
+            let (number, emptiest) = idle.min_by_key(|(_, it)| it.live)?;
+            emptiest.is_busy = true;
+            let all = self.span(number * self.records).start..self.span((number + 1) * self.records - 1).end;
+            self.cleaning = Some((number, self.file.read(Vec::from([all]))));
+        }
+        let must_wait = self.cleaning.is_some() && self.has_garbage(MOST_PERCENT);
+        let (segment, request) = self.cleaning.take_if(|(_, request)| must_wait || request.is_done())?;
+        Probe::RowLogCleaned.hit();
+        let bytes = request.wait().inspect_err(|error| self.volume.note_loss(error)).unwrap_or_default();
+        Some(Cleaned { segment, bytes })
+    }
+
+    /// The place, the row and the value of each of its records that is whole.
+    pub fn records_of<'a>(&self, cleaned: &'a Cleaned) -> Vec<(u32, usize, &'a [u8])> {
+        let all = (cleaned.segment * self.records..).zip(cleaned.bytes.chunks_exact(self.record_bytes));
+        let whole = all.filter_map(|(place, record)| Some((place, decode(self.seed(place), record)?)));
+        whole.map(|(place, (row, value))| (place, row as usize, value)).collect()
+    }
+
+    /// The caller has released all of its records that it could find.
+    pub fn end_cleaning(&mut self, cleaned: Cleaned) {
+        if self.segments[cleaned.segment as usize].live > 0 {
+            self.volume.note_loss("a row does not match its checksum");
+        }
+        self.end_work_on(cleaned.segment);
+    }
+
+    /// Panics unless these are the places of its live records.
+    pub fn assert_live(&self, places: impl Iterator<Item = u32>) {
+        let mut live = vec![0; self.segments.len()];
+        places.for_each(|place| live[(place / self.records) as usize] += 1);
+        assert!(self.segments.iter().map(|it| it.live).eq(live), "a log has miscounted its records");
+    }
+}

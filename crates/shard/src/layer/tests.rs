@@ -1,0 +1,287 @@
+//! A shard on disk, or beside a reader, answers as one in memory does. A faulty disk never gives a wrong row.
+
+use std::sync::Arc;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use stepwise_graph::{Initializer, UpdateKind};
+use stepwise_protocol::coverage::{Probe, take_hits};
+use stepwise_protocol::step::Watermark;
+use stepwise_protocol::{Ticket, Version};
+use stepwise_tensor::{DType, Tensor};
+
+use crate::{Bitmap, DiskFault, FakeDisk, FirstRows, Shard, Value, Volume};
+
+const FIRST: usize = 50;
+const ROWS: usize = 300;
+/// A segment holds four such rows.
+const WIDTH: usize = 128;
+const SHAPE: [usize; 2] = [FIRST + ROWS + 9, WIDTH];
+
+fn init() -> Initializer {
+    serde_json::from_str(r#"{"Uniform": {"low": -1, "high": 1, "seed": 3}}"#).unwrap()
+}
+
+fn version(ticket: u64) -> Version {
+    Version { ticket: Ticket(ticket), ..Version::default() }
+}
+
+fn in_memory() -> Shard {
+    Shard::new(FIRST, init().rows(DType::F32, &SHAPE, FIRST..FIRST + ROWS).unwrap(), version(0))
+}
+
+fn on_disk(cached_rows: usize) -> (Shard, FakeDisk, Volume) {
+    let disk = FakeDisk::default();
+    let (volume, first) =
+        (Volume::new(Arc::new(disk.clone())), FirstRows { init: init(), shape: SHAPE.into(), start: FIRST });
+    let value = Value::on_disk(&volume, DType::F32, &[ROWS, WIDTH], Some(first)).unwrap();
+    let mut shard = Shard::loaded(FIRST, value, version(0), Bitmap::new(ROWS, 4 * WIDTH));
+    shard.keep_within(allowance(cached_rows));
+    (shard, disk, volume)
+}
+
+fn allowance(cached_rows: usize) -> usize {
+    (16 << 10) + cached_rows * (4 * WIDTH + 12)
+}
+
+fn ids(rows: &[usize]) -> Tensor {
+    Tensor::from_slice(&[rows.len()], &Vec::from_iter(rows.iter().map(|&row| (FIRST + row) as i64))).unwrap()
+}
+
+fn write(shard: &mut Shard, ticket: u64, kind: UpdateKind, rows: &[usize]) -> stepwise_tensor::Result<()> {
+    let values = |count| Vec::from_iter((0..count * WIDTH).map(|at| (at as u64 * 31 + ticket) as f32 / 7.0));
+    let tensor = |count| Tensor::from_slice(&[count, WIDTH], &values(count)).unwrap();
+    let mut inputs = match kind {
+        UpdateKind::Assign => vec![Tensor::scalar(ticket as f32)],
+        UpdateKind::Add => vec![tensor(ROWS)],
+        _ => vec![ids(rows), tensor(rows.len())],
+    };
+    shard.stage(version(ticket), &[kind], &mut inputs)
+}
+
+fn commit(shard: &mut Shard, ticket: u64) {
+    shard.fold(&Watermark { committed: Ticket(ticket), ..Watermark::default() });
+}
+
+/// The rows of a step, of which a few are far busier than the rest.
+fn busy_rows(step: u64) -> Vec<usize> {
+    Vec::from_iter((0..12).map(|at| {
+        if at < 6 {
+            at * 40
+        } else {
+            ((step as usize * 6 + at).pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % ROWS
+        }
+    }))
+}
+
+#[derive(Clone, Debug)]
+enum Move {
+    Write(UpdateKind, Vec<usize>),
+    ReadAhead(Vec<usize>),
+    Read(Vec<usize>),
+    Commit,
+    Abort,
+    Pin,
+    Restore,
+    Allow(usize),
+    Borrow,
+    Lend,
+    LetGo,
+}
+
+fn moves() -> impl Strategy<Value = Vec<Move>> {
+    use UpdateKind::*;
+    let kind =
+        prop_oneof![1 => Just(Assign), 1 => Just(Add), 20 => Just(ScatterAssign), 20 => Just(ScatterAdd)];
+    let rows = || prop_oneof![vec(prop_oneof![0..ROWS, 0..9usize], 0..70), vec(0..ROWS, 0..4)];
+    let one = prop_oneof![
+        12 => (kind, rows()).prop_map(|(kind, rows)| Move::Write(kind, rows)),
+        6 => rows().prop_map(Move::ReadAhead),
+        6 => rows().prop_map(Move::Read),
+        6 => Just(Move::Commit),
+        2 => (0..200usize).prop_map(Move::Allow),
+        6 => prop::sample::select(vec![Move::Abort, Move::Pin, Move::Restore, Move::Borrow, Move::Lend, Move::Lend, Move::LetGo]),
+    ];
+    vec(one, 1..120)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(150))]
+
+    #[test]
+    fn every_form_of_shard_answers_alike(moves in moves(), cached_rows in 0..100usize, cut in 1..ROWS) {
+        let mut shards = [in_memory(), in_memory(), on_disk(cached_rows).0];
+        let (mut mark, mut ticket, mut reader) = (Watermark::default(), 0, None);
+        let mut committed = version(0);
+        for step in moves {
+            ticket += 1;
+            let head = shards[0].head();
+            match &step {
+                Move::Commit => (mark.committed, committed) = (head.ticket, head),
+                Move::Pin => mark.pins = vec![committed.ticket],
+                Move::Borrow => reader = shards[1].value().tensor().map(|it| (it.clone(), it.bytes().to_vec())),
+                Move::Lend => {
+                    drop(reader.take());
+                    let old = mark.pins.first().map_or(committed, |pin| version(pin.0));
+                    let expected = shards[0].read(old).unwrap().bytes().to_vec();
+                    reader = shards[1].lend(old).map(|it| (it, expected));
+                }
+                Move::LetGo => reader = None,
+                _ => {}
+            }
+            for shard in &mut shards {
+                match &step {
+                    Move::Write(kind, rows) => write(shard, ticket, *kind, rows)?,
+                    Move::ReadAhead(rows) => shard.read_ahead(&ids(rows)),
+                    Move::Abort => prop_assert!(shard.rewind(committed)),
+                    Move::Allow(rows) => shard.keep_within(allowance(*rows)),
+                    _ => {}
+                }
+                shard.fold(&mark);
+                shard.assert_invariants();
+            }
+            shards[1].write_beside_readers(1);
+            prop_assert!(reader.iter().all(|(tensor, bytes)| tensor.bytes() == bytes));
+            for old in mark.pins.iter().map(|pin| version(pin.0)).chain([committed, shards[0].head()]) {
+                let answers = shards.each_ref().map(|shard| match &step {
+                    Move::Read(rows) => shard.read_rows(old, &ids(rows)).map(Result::unwrap),
+                    _ => shard.read(old),
+                });
+                prop_assert!(answers[0].is_some() && answers[0] == answers[1] && answers[0] == answers[2]);
+            }
+            // One on disk is loaded again instead, if it has been written whole since.
+            if let (Move::Restore, Some(pin)) = (&step, mark.pins.first())
+                && shards[2].restore(version(pin.0), version(ticket))
+            {
+                prop_assert!(shards[..2].iter_mut().all(|it| it.restore(version(pin.0), version(ticket))));
+                committed = version(ticket);
+                mark = Watermark { committed: committed.ticket, ..Watermark::default() };
+            }
+        }
+        let expected = shards[0].value().to_tensor()?;
+        let [whole, beside, paged] = shards.map(|it| it.into_value().into_portions(&[cut, ROWS - cut]).unwrap());
+        prop_assert_eq!(paged[1].to_tensor()?, expected.slice_rows(cut..ROWS));
+        let (mut firsts, mut seconds) = (Vec::new(), Vec::new());
+        for mut portions in [whole, beside, paged] {
+            seconds.extend(portions.pop());
+            firsts.extend(portions.pop());
+        }
+        seconds.rotate_left(1);
+        for (first, second) in firsts.into_iter().zip(seconds) {
+            prop_assert_eq!(&Value::join(vec![first, second])?.to_tensor()?, &expected);
+        }
+    }
+
+    #[test]
+    fn a_faulty_disk_never_gives_a_wrong_row(
+        fault in prop::sample::select(vec![DiskFault::Unreadable, DiskFault::FlipsBits, DiskFault::DropsWrites]),
+        from in 1..300u64,
+    ) {
+        let (mut expected, (mut shard, disk, volume)) = (in_memory(), on_disk(20));
+        for step in 1..1000 {
+            disk.set_fault((from..from + 50).contains(&step).then_some(fault));
+            let rows = busy_rows(step);
+            match shard.read_rows(version(step - 1), &ids(&rows)).unwrap() {
+                Ok(found) => prop_assert_eq!(Some(Ok(found)), expected.read_rows(version(step - 1), &ids(&rows))),
+                Err(_) => break,
+            }
+            if write(&mut shard, step, UpdateKind::ScatterAdd, &rows).is_err() {
+                break;
+            }
+            write(&mut expected, step, UpdateKind::ScatterAdd, &rows)?;
+            commit(&mut shard, step);
+        }
+        prop_assert!(volume.loss().is_some());
+    }
+}
+
+#[test]
+fn a_full_disk_refuses_writes_and_loses_nothing() {
+    let (mut expected, (mut shard, disk, volume)) = (in_memory(), on_disk(20));
+    let mut refusals = 0;
+    for step in 1..400 {
+        disk.set_fault((100..200).contains(&step).then_some(DiskFault::Full));
+        match write(&mut shard, step, UpdateKind::ScatterAdd, &busy_rows(step)) {
+            Ok(()) => write(&mut expected, step, UpdateKind::ScatterAdd, &busy_rows(step)).unwrap(),
+            Err(error) => refusals += usize::from(error.to_string().contains("(--disk) cannot be written")),
+        }
+        commit(&mut shard, step);
+        shard.read_rows(shard.head(), &ids(&busy_rows(step + 7))).unwrap().unwrap();
+        assert!(shard.value().memory_bytes() < 2 * allowance(20));
+    }
+    assert!((90..=100).contains(&refusals) && volume.loss().is_none(), "{refusals}");
+    assert_eq!(shard.read(version(399)).unwrap(), expected.read(version(399)).unwrap());
+}
+
+#[test]
+fn memory_and_disk_stay_bounded_and_busy_rows_stay_in_memory() {
+    let (mut shard, disk, _) = on_disk(60);
+    for step in 1..3000 {
+        shard.read_rows(version(step - 1), &ids(&busy_rows(step))).unwrap().unwrap();
+        write(&mut shard, step, UpdateKind::ScatterAdd, &busy_rows(step)).unwrap();
+        commit(&mut shard, step);
+        assert!(shard.value().memory_bytes() <= allowance(60) && disk.bytes() <= 3 * ROWS * 4 * WIDTH);
+    }
+    assert!(take_hits().count(Probe::RowLogCleaned) > 0);
+    // A scan, as of a save, displaces none.
+    shard.read(version(2999)).unwrap();
+    shard.read_rows(version(2999), &ids(&busy_rows(0)[..6])).unwrap().unwrap();
+    assert_eq!(take_hits().count(Probe::RowsReadFromDisk), 0);
+}
+
+#[test]
+fn rows_that_are_read_ahead_need_no_further_request() {
+    let (mut shard, disk, _) = on_disk(60);
+    let all = Vec::from_iter(0..ROWS);
+    write(&mut shard, 1, UpdateKind::ScatterAssign, &all).unwrap();
+    shard.keep_within(0);
+    shard.keep_within(allowance(60));
+    let (before, _) = disk.requests();
+    all[..24].chunks(6).for_each(|rows| shard.read_ahead(&ids(rows)));
+    assert_eq!(disk.requests().0, before + 4);
+    shard.read_rows(version(1), &ids(&all[..24])).unwrap().unwrap();
+    assert_eq!(disk.requests().0, before + 4);
+}
+
+#[test]
+fn rows_that_were_never_written_take_no_room() {
+    let (disk, shape) = (FakeDisk::default(), [1 << 31, WIDTH]);
+    let first = FirstRows { init: init(), shape: shape.into(), start: 0 };
+    let mut value =
+        Value::on_disk(&Volume::new(Arc::new(disk.clone())), DType::F32, &shape, Some(first)).unwrap();
+    value.put((0..1000).map(|at| (at * 2_000_003, &[1; 4 * WIDTH][..])));
+    assert!(value.memory_bytes() + disk.bytes() < 2 << 20);
+    let mut out = [0; 8 * WIDTH];
+    value.gather(&[2_000_003, (1 << 31) - 1], &mut out).unwrap();
+    let last = init().rows(DType::F32, &shape, (1 << 31) - 1..1 << 31).unwrap();
+    assert_eq!(out.split_at(4 * WIDTH), (&[1; 4 * WIDTH][..], last.bytes()));
+}
+
+#[test]
+fn a_write_beside_a_reader_goes_into_the_readers_tensor_afterwards() {
+    let mut shard = in_memory();
+    let reader = shard.read(version(0)).unwrap();
+    let address = reader.bytes().as_ptr();
+    shard.write_beside_readers(1);
+    write(&mut shard, 1, UpdateKind::ScatterAdd, &[3]).unwrap();
+    let written = shard.read(version(1));
+    assert!(!shard.settle() && Some(reader) != written);
+    assert!(shard.settle() && shard.read(version(1)) == written);
+    assert_eq!(shard.value().tensor().unwrap().bytes().as_ptr(), address);
+}
+
+#[test]
+fn a_reader_of_an_older_version_gets_the_shards_own_tensor() {
+    let (mut shard, mut expected) = (in_memory(), in_memory());
+    let address = shard.value().tensor().unwrap().bytes().as_ptr();
+    for shard in [&mut shard, &mut expected] {
+        (1..4)
+            .for_each(|ticket| write(shard, ticket, UpdateKind::ScatterAdd, &[3, ticket as usize]).unwrap());
+        shard.fold(&Watermark { committed: Ticket(2), pins: vec![Ticket(1)], ..Watermark::default() });
+    }
+    let lent = shard.lend(version(1)).unwrap();
+    assert!(lent.bytes().as_ptr() == address && shard.lend(version(2)).is_none());
+    assert!((1..4).map(version).all(|it| shard.read(it) == expected.read(it)));
+    assert_eq!(Some(lent), expected.read(version(1)));
+    assert!(shard.settle() && shard.value().tensor() == expected.value().tensor());
+}

@@ -1,0 +1,64 @@
+# Rows on disk
+
+A table had to fit in memory, so the main job's true size needed 80 machines of 20 GiB. A monitor's `sw.norm` of a table stopped training for 2 to 3 s, since the next write copied the shard.
+And a row cost memory whether or not it had ever been written. All three come of a shard being one tensor.
+
+## Where the rows go
+
+The disk is a virtual one with one queue, shared with other work. By `fio`, with direct I/O, for 3 s each:
+
+| Pattern | A second |
+|---|---|
+| Random reads of 512 bytes, one at a time | 16,300 |
+| 128 at a time, by native asynchronous I/O; by io_uring; from four processes | 143,000; 139,000; 136,000 |
+| The same, of 4 KiB | 138,000 |
+| Random writes of 512 bytes | 75,400 |
+| In order, reads; writes | 1.6 GB; 2.0 GB |
+
+So the limit is 140,000 misses a second, if writes cost nothing. The size of a read does not matter, and nor does the interface. Native asynchronous I/O won because containers forbid io_uring by default.
+
+`tools/row_stores/compare.cpp` put three stores behind one cache of a quarter of the rows. The table and the batch were an eighth of the main job's, with its rows of 128 bytes, Zipf ranks that
+drift by ten a step, and every row checked. A step had 1,745 misses, and as many evictions. Three runs each, in turns:
+
+| Store | Misses a second | Core-µs a miss |
+|---|---|---|
+| **A log of rows, with an index in memory,** aged until it cleaned | 114,000, 152,000, 91,000 | 6.3, 4.9, 7.5 |
+| RocksDB 11.8: direct I/O, no write-ahead log, Bloom filters, 1 KiB blocks, `MultiGet` from 55 threads | 62,000, 53,000, 39,000 | 37, 50, 61 |
+| A plain file with each row in its place | 32,000, 36,000, 23,000 | 14, 14, 19 |
+
+In place, a row is smaller than a sector, so an eviction reads and then writes: three small transfers a miss where the log has one. The log also takes no room for rows that were never written. It costs
+4 bytes of memory a row, and up to 1.75 times the rows' size on disk. Starting RocksDB's threads is part of its processor time, so that figure is a little unfair to it.
+
+## The mechanism
+
+`shard::value::Value` is one tensor, as before, or a *layer*: the written rows, over a base that never changes. Versions, undoing, saves and streams go through `Value`, and know nothing of which it is.
+
+| Base | Gives |
+|---|---|
+| The variable's initializer | A row that was never written is made when it is read. The index is a hash map until a sixteenth of the rows are written, and then a vector. With a disk, rows leave memory by a clock with counts up to 7 |
+| A tensor that a reader has | A write of few rows goes to the layer, and into the tensor once the reader lets go. A reader of an older version gets the same tensor, with the later writes undone in it and moved to the layer |
+
+- **A read that misses waits, on the task's own thread.** Making every path resumable (steps, saves, reads, streams, undoing) was the other way, and would have touched them all. An instruction that waits for its version
+  has its ids already, so `Turn::must_wait` starts the reads then. A disk that hangs makes the task stuck, which its agent already reports.
+- **Saves and scans leave the cache alone,** and neighbours in the log go in one transfer.
+- **A record's checksum covers its row, its place and how often its segment has been filled.** So a write that the disk drops is found too. A task that loses a row says nothing more and ends (`Task::outputs` is the one gate), which is
+  a crash like any other. An error for just that read would have left a shard that can never be saved.
+- **A full disk loses nothing.** The segments stay in memory, undoing and reading go on, and writes fail with the cause until a retry succeeds.
+- **The leader is told a larger memory:** half of the free disk, and at most 16 times the real one. That needed no change of protocol or of placement. See below for what it costs.
+
+The first guess at the monitor's pause was to lay only writes beside the reader. But a reader now runs at the last committed version, and so made a copy of its own. Lending old versions mended that.
+
+Beside a monitor that takes the norm of a 4 GB table each second, the longest pause is now 0.08 s, or 0.17 of the norm's own time, and a task grows by 0.3 GB and not by 2.
+
+## What is missing
+
+- **Old versions still use the old spilling** (`shard::{spill, eviction, replaced}`, `executor/memory`), to `TMPDIR`. A snapshot should become a layer in the same log: it would keep a record's place in place of the row's bytes, and cleaning would move it.
+  The old code also serves tasks with no `--disk`, so that needs a default folder first.
+- **The leader cannot tell disk from memory.** `TaskSpec` needs a field for it. Until then the status shows the sum, a large intermediate tensor may be planned where it does not fit, agents on one disk each count all of it,
+  and a table counts at its declared size. So a capacity of 2^31 is free for a shard's values but is not yet admitted, and the shard's bitmaps would take a bit a row. `Occupancy` is the way to tell the leader.
+- **Unwritten rows are free only with a disk,** for shards beyond a quarter of the memory. `Layer` works without one, but lookups of unwritten rows are slower than a tensor's.
+- **A step cannot use all the rows of a shard that is larger than its task's memory,** and a `session.write` of over a sixty-fourth of a shard goes through the old spilling, which refuses over four times the memory. Both need to go in slices, as does `top_k`.
+- **A cut or a join of a shard on disk copies it in one turn.** At gigabytes the task would be taken for stuck. A new copy by stream stores every row, since it is not told the initializer.
+- **A scan of a log that has aged is a random read for each row.** Cleaning could sort the rows that it moves.
+- **A table and its optimizer's state miss separately,** for the same ids. One record for both would halve the reads.
+- The simulator's disks flip bits, drop writes and fail reads. A full one is tested only on a shard, and a stalled one not at all. The guides do not mention `--disk` yet.

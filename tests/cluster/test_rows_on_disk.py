@@ -1,0 +1,151 @@
+"""A table that is larger than its tasks' memory trains with a disk, and gives the bits of a serial run."""
+
+import os
+import re
+import signal
+from pathlib import Path
+
+import numpy as np
+import pytest
+import signals
+from waiting import eventually
+
+import stepwise as sw
+
+TASK_MIB, ROWS, WIDTH, BATCH = 16, 37_500, 512, 512
+"""The table has 77 MB, and so has its optimizer's state."""
+
+
+def local(folder, tasks=2, **options):
+    memory = f"{TASK_MIB}MiB"
+    return sw.local(tasks, 2, machines=tasks + 1, parameter_memory=memory, disk=folder, **options)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with local(tmp_path_factory.mktemp("rows")) as cluster:
+        yield cluster
+
+
+def feeds(index):
+    """Half of the ids are busy ones that drift, and the rest go through all the rows in turn."""
+    busy = (np.random.default_rng(index).zipf(1.1, BATCH // 2) + 5 * index) * 7919 % ROWS
+    return {"ids": np.concatenate([busy, (np.arange(BATCH // 2) + index * BATCH // 2) * 104_729 % ROWS])}
+
+
+class Model:
+    def __init__(self, session, copies=1, shards=2, dtype="float32", delay=0, is_keyed=False):
+        self.session, g, init = session, sw.Graph(copies=copies), sw.init.normal(seed=1)
+        if is_keyed:
+            table = sw.nn.KeyedEmbedding(g, "table", ROWS, WIDTH, shards=shards, init=init)
+        else:
+            table = g.variable("table", (ROWS, WIDTH), dtype, init, shards)
+        w = g.variable("w", (WIDTH,), init=0.1)
+        loss = sw.replicate(lambda ids: sw.square(table[ids] @ w - 1), 2)(g.input("ids", (BATCH,), "int64"))
+        self.step = session.compile(loss.sum(), sw.optim.Adagrad(0.1).minimize(loss.mean(), delay=delay))
+
+    def train(self, first, end):
+        return [it.result().value for it in [self.step.submit(feeds(index)) for index in range(first, end)]]
+
+    def state(self):
+        return [hash(self.session.read(name).tobytes()) for name in ("table", "table/adagrad", "w")]
+
+
+def serial(steps, **options):
+    with sw.serial() as session:
+        model = Model(session, **options)
+        return model.train(0, steps), model.state()
+
+
+def row_files(cluster):
+    """Those of the first parameter task, which have no names."""
+    links = Path(f"/proc/{cluster.nodes('parameter')[0].pid}/fd").iterdir()
+    return [it for it in links if re.search(r"/rows\d*/#\d+ \(deleted\)", os.readlink(it))]
+
+
+def test_without_a_disk_it_does_not_fit():
+    with local(None) as cluster, pytest.raises(sw.PlacementError, match="--disk"):
+        Model(cluster.session())
+
+
+@pytest.mark.parametrize("options", [{}, {"dtype": "bfloat16"}, {"delay": 2}, {"is_keyed": True}], ids=str)
+def test_it_trains_through_saves_a_restore_and_a_fork(cluster, options, request):
+    losses, state = serial(300, **options)
+    with cluster.session(request.node.name) as session:
+        model = Model(session, **options)
+        saving = [model.step.submit(feeds(index)) for index in range(160)], session.start_save(keep="early")
+        assert (
+            model.train(160, 300) == losses[160:] and [it.result().value for it in saving[0]] == losses[:160]
+        )
+        assert model.state() == state
+        assert sum(it.stat().st_size for it in row_files(cluster)) > TASK_MIB << 20
+        session.restore(saving[1].result())
+        assert model.train(160, 300) == losses[160:] and model.state() == state
+        with cluster.session(f"{session.workspace}-fork", fork=(session.workspace, "early")) as fork:
+            assert Model(fork, **options).train(160, 200) == losses[160:200]
+            fork.drop_workspace()
+        session.drop_workspace()
+    eventually(lambda: not row_files(cluster))
+
+
+def test_it_is_resharded_and_written_and_a_use_of_all_its_rows_is_refused(cluster):
+    losses, state = serial(200)
+    with cluster.session("resharded") as session:
+        Model(session).train(0, 150)
+        session.reshard("table", 3)
+        assert (model := Model(session, shards=3)).train(150, 200) == losses[150:] and model.state() == state
+        session.write("table", 7, rows=np.arange(0, ROWS, 100))
+        assert (session.read("table", slice(0, 300))[::100] == 7).all()
+        table = sw.Graph().variable("table", (ROWS, WIDTH), shards=3)
+        for whole in ({"fetch": sw.norm(table)}, {"updates": table.assign(0)}):
+            with pytest.raises(sw.StepFailed, match="cannot use them all at once"):
+                session.compile(**whole).run()
+        assert (session.read("table", [100]) == 7).all()
+        session.drop_workspace()
+
+
+def test_with_two_copies_a_task_is_lost_and_a_machine_drained_with_no_step_lost(tmp_path):
+    losses, state = serial(300)
+    with local(tmp_path, 3) as cluster, cluster.session() as session:
+        model = Model(session, copies=2)
+        found = model.train(0, 150)
+        signals.send(cluster.nodes("parameter")[0].pid, signal.SIGKILL)
+        found += model.train(150, 220)
+        eventually(lambda: all(it for variable in session.variables() for it in variable.standbys))
+        assert cluster.drain(cluster.nodes("parameter")[1].machine)
+        assert found + model.train(220, 300) == losses and model.state() == state
+
+
+@pytest.mark.parametrize("harm", ["flipped bits", "cut short"])
+def test_a_spoilt_disk_costs_the_steps_since_the_save_and_gives_no_wrong_row(tmp_path, harm):
+    losses, state = serial(350)
+    with local(tmp_path / "rows") as cluster, cluster.session() as session:
+        model = Model(session)
+        model.train(0, 150)
+        session.save()
+        model.train(150, 160)
+        for path in row_files(cluster):
+            with path.open("r+b") as file:
+                if harm == "cut short":
+                    file.truncate(4096)
+                for offset in range(100, path.stat().st_size, 50_000) if harm == "flipped bits" else ():
+                    os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+        with pytest.raises(sw.StepsLost) as lost:
+            for index in range(160, 350):
+                assert model.train(index, index + 1) == [losses[index]]
+        session.acknowledge(lost.value)
+        assert model.train(150, 350) == losses[150:] and model.state() == state
+        assert any("(--disk) has lost some" in it.read_text() for it in cluster.data.rglob("*.log"))
+
+
+def test_rows_that_are_never_written_take_no_memory_or_disk(cluster):
+    with cluster.session("blank") as session:
+        assert Model(session).train(0, 2) == serial(2)[0]
+        assert sum(it.stat().st_size for it in row_files(cluster)) == 0
+        session.drop_workspace()
+
+
+def test_a_folder_that_cannot_be_used_is_refused(tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(sw.Error, match="--disk needs a folder"):
+        local(tmp_path / "file")
