@@ -12,7 +12,7 @@ pub use place::{MachineId, Place, TaskId, TaskSpec};
 pub use plan::{ExchangeForm, Homes, MachinePlan, Placer, Standbys};
 pub use precedent::{Choices, Precedent};
 pub use program::{
-    Action, BagPart, BagSums, Bags, EdgeId, Instruction, OwnerRouting, Pooling, Program, REACH, Register,
-    Routing, ShardRef, Slot, UploadRead,
+    Action, BagPart, BagSums, Bags, EdgeId, Instruction, LEAST_REACH, MOST_REACH, OwnerRouting, Pooling,
+    Program, Register, Routing, ShardRef, Slot, UploadRead,
 };
 pub use takeover::Takeover;

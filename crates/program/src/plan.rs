@@ -60,6 +60,9 @@ pub struct MachinePlan {
     pub riders: Vec<(Place, EdgeId, u32)>,
     /// The agent's sends that are for standbys, and so can let others go first.
     pub mirrored: Vec<(Place, EdgeId)>,
+    /// The agent's sends that only shards wait for, in a plan whose next step does not wait for those.
+    #[serde(default)]
+    pub trailing: Vec<(Place, EdgeId)>,
     /// The agent's program.
     pub agent: Program,
     /// The program of each task that has one, by its index.

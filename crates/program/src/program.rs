@@ -24,8 +24,10 @@ stepwise_tensor::id! {
     Register(u32)
 }
 
-/// How many steps a plan with owners looks back, and how many ahead.
-pub const REACH: usize = 2;
+/// The most steps that a plan with owners looks back, and the most ahead. That number is the plan's *reach*.
+pub const MOST_REACH: u32 = 8;
+/// The least reach of a plan whose tables have owners. Nor does a step with no more than this many before it wait for later ones.
+pub const LEAST_REACH: u32 = 2;
 
 /// Instructions that each run once a step, as soon as their slots are full.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -282,7 +284,7 @@ pub enum Action {
     Recall {
         /// Where it was kept.
         register: Register,
-        /// From 1 to [`REACH`].
+        /// From 1 to [`MOST_REACH`].
         steps_back: u32,
     },
     /// `() -> (ids)`: what a later step of this plan has kept, or no ids if that does not come in time. Which of the
@@ -290,7 +292,7 @@ pub enum Action {
     Preview {
         /// Where it was kept.
         register: Register,
-        /// From 1 to [`REACH`].
+        /// From 1 to [`MOST_REACH`].
         steps_ahead: u32,
     },
     /// `() -> (x)`: a [`Action::Read`] if the launch names no predecessor, and otherwise at once a tensor of no rows.
@@ -301,13 +303,16 @@ pub enum Action {
     /// Decides which rows of a table go through owners, among those that one machine holds.
     ///
     /// Its inputs are the distinct ids that this step writes; the distinct ids of each of its `lookups`; the written
-    /// ids and their marks for each of [`REACH`] predecessors, the latest first; and any lists of ids that later steps
+    /// ids and their marks for each of `reach` predecessors, the latest first; and any lists of ids that later steps
     /// will look up. Its outputs are the slack for [`Action::ReadRowsEarly`]; the ids of the rows that owners must
     /// borrow; a mark for each written id, set if an owner updates it; and for each lookup a mark for each id, set if
     /// an owner serves it.
     Classify {
         /// How many lookups there are.
         lookups: u32,
+        /// The plan's reach. Before protocol 14 it was always the least.
+        #[serde(default = "least_reach")]
+        reach: u32,
     },
     /// `(map, ids of each target, marks of each target) -> (map, ids of each target)`: makes a route again, for the same
     /// sources. Ids that are not marked go to the first targets, and marked ones to the rest.
@@ -347,6 +352,10 @@ pub enum Action {
     ListRows(ShardRef),
     /// `(its inputs) -> (what it ends with)`: see [`Formula::eval`].
     InSlices(Box<Formula>),
+}
+
+fn least_reach() -> u32 {
+    LEAST_REACH
 }
 
 impl Action {

@@ -49,9 +49,7 @@ impl Takeover {
 
     /// Changes the part of any machine to suit. The heir's and the lost machine's then go to [`Self::merge`].
     pub fn readdress(self, part: &mut MachinePlan) {
-        sends(&mut part.agent).for_each(|(to, edge)| self.readdress_send(to, edge));
-        part.mirrored.iter_mut().for_each(|(to, edge)| self.readdress_send(to, edge));
-        part.riders.iter_mut().for_each(|(to, edge, _)| self.readdress_send(to, edge));
+        agents_sends(part).for_each(|(to, edge)| self.readdress_send(to, edge));
         part.parent = part.parent.map(|parent| self.successor(parent));
         let displaced = if self.is_heir_above { self.lost } else { self.heir };
         part.children.retain(|&child| child != displaced);
@@ -73,9 +71,7 @@ impl Takeover {
 
     /// Adds the lost machine's part to the heir's. Both have been readdressed.
     pub fn merge(self, heirs: &mut MachinePlan, mut lost: MachinePlan) {
-        let for_standbys = lost.mirrored.iter_mut().map(|(to, edge)| (to, edge));
-        let riders = lost.riders.iter_mut().map(|(to, edge, _)| (to, edge));
-        for (to, edge) in sends(&mut lost.agent).chain(for_standbys).chain(riders) {
+        for (to, edge) in agents_sends(&mut lost) {
             if let Place::Task(task) = *to {
                 *to = self.successor_of(*to);
                 edge.0 += heirs.tasks.get(&task.index).map_or(0, Program::receives);
@@ -90,6 +86,7 @@ impl Takeover {
         heirs.children.extend(lost.children);
         heirs.mirrored.extend(lost.mirrored);
         heirs.riders.extend(lost.riders);
+        heirs.trailing.extend(lost.trailing);
         heirs.peers.extend(lost.peers);
         heirs.peers.retain(|&peer| peer != self.heir);
         heirs.peers.sort_unstable();
@@ -99,6 +96,12 @@ impl Takeover {
         }
         heirs.sent_bytes.remove(&self.heir);
     }
+}
+
+/// Every mention of one of the agent's sends.
+fn agents_sends(part: &mut MachinePlan) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
+    let listed = part.mirrored.iter_mut().chain(&mut part.trailing).map(|(to, edge)| (to, edge));
+    sends(&mut part.agent).chain(listed).chain(part.riders.iter_mut().map(|(to, edge, _)| (to, edge)))
 }
 
 fn sends(program: &mut Program) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {

@@ -182,12 +182,16 @@ pub enum Probe {
     KeptValueRecalled,
     /// A directory found that an owner has a row which a step reads.
     RowServedByItsOwner,
+    /// A step recalled rows from further back than the least reach.
+    RowsRecalledFromLongAgo,
     /// A step reads a row that a recent one wrote without its owner, for lack of a preview.
     RowAwaitedAtItsShard,
     /// Rows were read from a shard that did not yet have the version named in the launch.
     RowsReadEarly,
     /// A transfer waited to ride with another frame.
     TransferRode,
+    /// Frames for shards waited while their agent worked on.
+    FramesTrailed,
     /// A transfer was put together from fragments.
     TransferReassembled,
 }

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use stepwise_program::REACH;
+use stepwise_program::MOST_REACH;
 
 use crate::coverage::Probe;
 use crate::{Epoch, PlanId, StepKey, Ticket, VariableId, Version};
 
-/// A step recalls what [`REACH`] predecessors kept, and may read its other rows as the one before those left them.
-const MOST_PREDECESSORS: usize = REACH + 1;
+/// A step recalls what up to [`MOST_REACH`] predecessors kept, and may read its other rows as the one before those left them.
+const MOST_PREDECESSORS: usize = MOST_REACH as usize + 1;
 
 /// The successions of one workspace, each under the first variable that its plan writes.
 #[derive(Debug, Default)]
@@ -85,7 +85,7 @@ mod tests {
         let (mut successions, start) = (Successions::default(), key(1, 0));
         let named: Vec<_> =
             (1..=5).map(|n| launch(&mut successions, key(1, n), 7, [key(1, n - 1), start])).collect();
-        assert_eq!(named, [&[][..], &[1], &[2, 1], &[3, 2, 1], &[4, 3, 2]]);
+        assert_eq!(named, [&[][..], &[1], &[2, 1], &[3, 2, 1], &[4, 3, 2, 1]]);
 
         // Step 6 writes only the variable that the plan reads.
         assert!(launch(&mut successions, key(1, 7), 7, [key(1, 5), key(1, 6)]).is_empty());
@@ -98,5 +98,12 @@ mod tests {
             launch(&mut successions, key(2, 11), 8, [key(1, 10), key(1, 6)]).is_empty(),
             "the epoch is another"
         );
+    }
+
+    #[test]
+    fn a_launch_names_one_more_predecessor_than_any_plan_can_recall() {
+        let mut successions = Successions::default();
+        let named = (1..=20).map(|n| launch(&mut successions, key(1, n), 7, [key(1, n - 1), key(1, 0)]));
+        assert_eq!(Vec::from_iter(named)[19], [19, 18, 17, 16, 15, 14, 13, 12, 11]);
     }
 }

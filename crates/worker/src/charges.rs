@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use stepwise_graph::{Sharding, UpdateKind};
-use stepwise_program::{OwnerRouting, REACH, Routing};
+use stepwise_program::{OwnerRouting, Routing};
 use stepwise_protocol::{Ticket, Version};
 use stepwise_shard::Shard;
 use stepwise_tensor::account::{Account, charging};
@@ -97,9 +97,9 @@ fn exchanges_are_charged_before_they_allocate() {
     assert_charged("find", || exchange::find(&ids, &sources));
     assert_charged("collect", || exchange::collect(&targets));
 
-    let past = (0..REACH).flat_map(|_| [none.clone(), flags(0)]);
+    let past = (0..2).flat_map(|_| [none.clone(), flags(0)]);
     let inputs = Vec::from_iter([ids.clone(), ids.clone()].into_iter().chain(past).chain([ids.clone()]));
-    assert_charged("classify", || exchange::classify(1, &inputs));
+    assert_charged("classify", || exchange::classify(1, 2, &inputs));
 }
 
 #[test]

@@ -33,6 +33,8 @@ fn the_promises_hold_when_owners_serve_the_next_step() {
     assert!(summary.steps > 10_000 && summary.faults > 500 && summary.reshards > 20, "{summary:?}");
     for probe in [
         Probe::KeptValueRecalled,
+        Probe::RowsRecalledFromLongAgo,
+        Probe::FramesTrailed,
         Probe::RowServedByItsOwner,
         Probe::RowAwaitedAtItsShard,
         Probe::RowsReadEarly,

@@ -165,6 +165,7 @@ impl PlanEntry {
             used: layout.variables.iter().copied().collect(),
             writes: writes.into_iter().collect(),
             most_in_flight: layout.plan.model.most_in_flight(),
+            looks_ahead: layout.plan.model.looks_ahead(),
             machines: layout.plan.machines.keys().copied().collect(),
             tasks: layout.tasks().collect(),
         };

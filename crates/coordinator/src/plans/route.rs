@@ -28,6 +28,8 @@ pub struct Route {
     pub subsets: Arc<BTreeMap<VariableId, ShardSubset>>,
     /// How many of its steps there is memory for.
     pub most_in_flight: u32,
+    /// Whether its steps use the ids of later ones.
+    pub looks_ahead: bool,
     /// Both ascend.
     pub(super) machines: Vec<MachineId>,
     pub(super) tasks: Vec<TaskId>,

@@ -195,7 +195,7 @@ impl Steps {
         trace: impl FnOnce(StepKey, &Step) -> Option<TraceId>,
     ) -> Result<bool, Turn> {
         let key = self.front_step(id).key;
-        if !self.has_room(cx, id) || self.is_running(key) {
+        if !self.has_room(cx, id, route) || self.is_running(key) {
             return Err(Turn::Passed);
         }
         if !self.order.has_fewer_than(plans.most_in_flight(route), route.plan) {
@@ -284,12 +284,13 @@ impl Steps {
     }
 
     /// Each session has a share of its own, so that another's long steps cannot keep it waiting.
-    fn has_room(&self, cx: &Context, session: SessionId) -> bool {
+    fn has_room(&self, cx: &Context, session: SessionId, route: &Route) -> bool {
         let (order, window) = (&self.order, cx.settings.in_flight);
         let own = order.running_of(session);
         let share = (2 * window / (order.sessions_running() + usize::from(own == 0))).max(1);
-        // A full window is refilled a quarter at a time, so that those steps' launches and ids share their wake-ups.
-        let slack = if order.filling { 1 } else { window.div_ceil(4) };
+        // A full window is refilled a quarter at a time, so that those steps' launches and ids share their wake-ups. But a step
+        // that is held back is one fewer for the others to look ahead to.
+        let slack = if order.filling || route.looks_ahead { 1 } else { window.div_ceil(4) };
         !cx.isolated.contains_key(&self.id)
             // It waits for the answers to all that has committed, and would never catch up with a busy session.
             && !order.is_waiting(|request| matches!(request, Request::DropWorkspace))

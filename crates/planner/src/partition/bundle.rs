@@ -28,6 +28,15 @@ pub(crate) struct Message {
     pub least_lead: Option<u32>,
 }
 
+impl Message {
+    /// Whether it takes sums to another machine's shards, whose owners serve the next step without them.
+    pub fn trails(&self, net: &Net) -> bool {
+        let has = |dispatch| self.sent.iter().any(|&wire| net.wire(wire).dispatch == dispatch);
+        let is_frame = self.from.machine() != self.to.machine();
+        is_frame && !self.is_mirrored && has(Dispatch::Trailing) && !has(Dispatch::JustInTime)
+    }
+}
+
 pub(crate) fn bundle(net: &Net) -> Vec<Message> {
     let rounds = delay_arrivals(net, &earliest_rounds(net));
     let mut messages: Vec<Message> = Vec::new();

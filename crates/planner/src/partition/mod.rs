@@ -33,6 +33,7 @@ pub(crate) fn machine_plans(
         if let Place::Agent(from) = message.from {
             let sender = machines.entry(from).or_default();
             sender.mirrored.extend(message.is_mirrored.then_some((message.to, edge)));
+            sender.trailing.extend(message.trails(net).then_some((message.to, edge)));
             sender.riders.extend(message.least_lead.map(|lead| (message.to, edge, lead)));
         }
     }
@@ -52,9 +53,11 @@ pub(crate) fn machine_plans(
     // Machines that write are the last to stage a step, and the others' word of theirs can go with what they send them.
     let writes = net.work.iter().filter(|work| matches!(work.action, Some(Action::Write(..))));
     let writers: BTreeSet<_> = writes.map(|work| work.place.machine()).collect();
+    let uses = net.work.iter().filter(|work| work.action.as_ref().and_then(Action::shard).is_some());
+    let holders: BTreeSet<_> = uses.map(|work| work.place.machine()).collect();
     let mut members = Vec::from_iter(machines.keys().copied());
-    members.sort_by_key(|machine| !writers.contains(machine));
-    for (parent, child) in launch::tree(root, members, links) {
+    members.sort_by_key(|machine| (!writers.contains(machine), !holders.contains(machine)));
+    for (parent, child) in launch::tree(root, (members, holders.len()), links) {
         machines.entry(child).or_default().parent = Some(parent);
         machines.entry(parent).or_default().children.push(child);
         pairs.insert((parent, child));

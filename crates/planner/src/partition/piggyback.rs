@@ -5,7 +5,7 @@
 //! leaves time for the hops that come after it.
 
 use rustc_hash::FxHashSet;
-use stepwise_program::{Action, Place, REACH, Register};
+use stepwise_program::{Action, LEAST_REACH, Place, Register};
 
 use super::Message;
 use crate::net::{Net, Work};
@@ -55,16 +55,16 @@ fn least_leads(net: &Net, is_ahead: &[bool]) -> Vec<u32> {
     let mut leads = vec![0; net.wires.len()];
     for work in net.work.iter().rev() {
         let own = match work.action {
-            // The step REACH before this one stops waiting for it when its own lead is REACH.
-            Some(Action::Keep(register)) if previewed.contains(&register) => 2 * REACH as u32 + 1,
-            Some(Action::ReadRowsEarly(_)) => REACH as u32,
+            // An earlier step stops waiting for it at a lead of the least reach, and should have seen at least as many.
+            Some(Action::Keep(register)) if previewed.contains(&register) => 2 * LEAST_REACH + 1,
+            Some(Action::ReadRowsEarly(_)) => LEAST_REACH,
             _ => net.overlap,
         };
         let outputs = work.outputs().filter(|wire| is_ahead[wire.index()]);
         let later = outputs.map(|wire| leads[wire.index()]).fold(own, u32::max);
         let from_agent = work.action.is_none() && matches!(net.wire(work.inputs[0]).place, Place::Agent(_));
         let is_allowed_a_step =
-            from_agent && (matches!(work.place, Place::Agent(_)) || later >= REACH as u32 + net.overlap);
+            from_agent && (matches!(work.place, Place::Agent(_)) || later >= LEAST_REACH + net.overlap);
         let lead = later + u32::from(is_allowed_a_step);
         work.needs().for_each(|wire| leads[wire.index()] = leads[wire.index()].max(lead));
     }

@@ -98,8 +98,10 @@ pub(crate) fn place(
     Ok(singles::place(setting, &mut room, placer)?.expect("only variables that move can fail to fit"))
 }
 
-/// Feeds should enter beside replicas. Otherwise the root is best with the dense variables: the step starts
-/// there, and what it fetches can come back with the gradients.
+/// The root is best with the dense variables: the step starts there, and what it fetches can come back with the gradients.
+///
+/// Feeds would crowd that machine's link. They enter beside a table that is spread over several machines, since each of those has a
+/// frame for every replica's anyway, and launches then pass through no replica's machine. Failing that they enter beside replicas.
 fn choose_root(
     flow: &Flow,
     room: &mut Room,
@@ -114,6 +116,11 @@ fn choose_root(
     let late_first = |(variable, homes): &(usize, &Homes)| (homes.len() > 1, !flow.late_variables[*variable]);
     let home = homes.iter().enumerate().min_by_key(late_first).map(|(_, homes)| homes[0]);
     let idlest = tasks.iter().min_by(|a, b| a.spare.cmp(&b.spare).then(a.load.total_cmp(&b.load)));
-    let task = if flow.feeds.is_empty() { home.or(replica) } else { replica.or(home) };
+    let is_spread = |tasks: &[TaskId]| tasks.iter().any(|task| task.machine != tasks[0].machine);
+    let table = homes.iter().find(|it| is_spread(it) && spreads.iter().flatten().any(|it| is_spread(it)));
+    let beside_table =
+        table.and_then(|it| it.iter().rfind(|it| Some(it.machine) != home.map(|it| it.machine)));
+    let task =
+        if flow.feeds.is_empty() { home.or(replica) } else { beside_table.copied().or(replica).or(home) };
     task.or(idlest.map(|task| task.id)).expect("the cluster has tasks").machine
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use stepwise_graph::{NodeId, VariableRef};
-use stepwise_program::{Action, Place, REACH, Register, ShardRef, Takeover};
+use stepwise_program::{Action, LEAST_REACH, Place, Register, ShardRef, Takeover};
 
 use crate::net::{Net, WireId};
 use crate::partition::Message;
@@ -208,7 +208,7 @@ impl Builder {
             Action::Read(shard) | Action::ReadRows(shard) | Action::ListRows(shard) => {
                 (Store::Shard(shard), false, Some(1))
             }
-            Action::ReadRowsEarly(shard) => (Store::Shard(shard), false, Some(REACH as u32 + 1)),
+            Action::ReadRowsEarly(shard) => (Store::Shard(shard), false, Some(LEAST_REACH + 1)),
             Action::Write(shard, _) => (Store::Shard(shard), true, Some(1)),
             Action::Keep(register) => (Store::Register(register), true, None),
             Action::Recall { register, steps_back } => (Store::Register(register), false, Some(steps_back)),

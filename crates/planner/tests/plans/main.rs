@@ -1,6 +1,7 @@
 //! Plans, checked for their structure and run in one process against the serial interpreter.
 
 mod bags;
+mod chain;
 mod delay;
 mod equivalence;
 mod models;

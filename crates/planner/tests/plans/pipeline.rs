@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use stepwise_graph::serial::Interpreter;
 use stepwise_graph::{Op, Step};
 use stepwise_planner::Plan;
-use stepwise_program::{Homes, Place};
+use stepwise_program::{Homes, MachineId, Place};
 use stepwise_protocol::step::{Launch, Transfer, Watermark};
 use stepwise_protocol::succession::Successions;
 use stepwise_protocol::{Epoch, PlanId, StepKey, Ticket, VariableId, Version};
@@ -52,6 +52,8 @@ pub struct Pipeline<'a> {
     tentative: Vec<Version>,
     successions: Successions,
     fetched: Vec<Vec<Tensor>>,
+    /// How many steps each process has finished.
+    finished: BTreeMap<Place, usize>,
 }
 
 impl<'a> Pipeline<'a> {
@@ -84,6 +86,7 @@ impl<'a> Pipeline<'a> {
             tentative,
             successions,
             fetched,
+            finished: BTreeMap::new(),
         }
     }
 
@@ -111,22 +114,49 @@ impl<'a> Pipeline<'a> {
     /// tick at which each step committed.
     pub fn run_in_ticks(mut self, requests: &[Request], window: usize) -> Vec<usize> {
         let (mut commits, mut tick) = (Vec::new(), 0);
-        let is_remote = |&(to, from): &Link| from.is_some_and(|from| from.machine() != to.machine());
         while self.fetched.len() < requests.len() {
-            let launched = self.fetched.len() + self.flights.len();
-            requests[launched..].iter().take(window - self.flights.len()).for_each(|it| self.launch(it));
-            while let Some((&link, queue)) = self.links.iter().find(|(link, _)| !is_remote(link)) {
-                self.deliver(link, queue.len());
-            }
-            let frames = Vec::from_iter(self.links.iter().map(|(&link, queue)| (link, queue.len())));
-            self.commit();
-            assert!(!frames.is_empty() || self.flights.is_empty(), "step {} hangs", self.fetched.len());
+            let has_moved = self.tick(requests, window, None);
+            assert!(has_moved || self.flights.is_empty(), "step {} hangs", self.fetched.len());
             commits.resize(self.fetched.len(), tick);
-            frames.into_iter().for_each(|(link, count)| self.deliver(link, count));
             tick += 1;
         }
         self.check(requests);
         commits
+    }
+
+    /// The same, but a machine stalls after so many commits, until the others can do no more. Gives the number of steps that
+    /// `watched` finished meanwhile.
+    pub fn run_with_a_stall(
+        mut self,
+        requests: &[Request],
+        window: usize,
+        (stalled, commits): (MachineId, usize),
+        watched: Place,
+    ) -> usize {
+        while self.fetched.len() < commits {
+            self.tick(requests, window, None);
+        }
+        let before = self.finished[&watched];
+        while self.tick(requests, window, Some(stalled)) {}
+        let steps = self.finished[&watched] - before;
+        self.run_in_ticks(requests, window);
+        steps
+    }
+
+    /// False if no frame was delivered.
+    fn tick(&mut self, requests: &[Request], window: usize, stalled: Option<MachineId>) -> bool {
+        let is_heard = |&(to, _): &Link| Some(to.machine()) != stalled;
+        let is_local = |&(to, from): &Link| from.is_none_or(|from| from.machine() == to.machine());
+        let launched = self.fetched.len() + self.flights.len();
+        requests[launched..].iter().take(window - self.flights.len()).for_each(|it| self.launch(it));
+        while let Some((&link, queue)) = self.links.iter().find(|(it, _)| is_heard(it) && is_local(it)) {
+            self.deliver(link, queue.len());
+        }
+        let frames = self.links.iter().filter(|(link, _)| is_heard(link));
+        let frames = Vec::from_iter(frames.map(|(&link, queue)| (link, queue.len())));
+        self.commit();
+        frames.iter().for_each(|&(link, count)| self.deliver(link, count));
+        !frames.is_empty()
     }
 
     fn check(mut self, requests: &[Request]) {
@@ -203,6 +233,7 @@ impl<'a> Pipeline<'a> {
             Event::Done(key, fetches) => {
                 let flight = self.flights.iter_mut().find(|flight| flight.key == key).unwrap();
                 flight.unfinished -= 1;
+                *self.finished.entry(place).or_default() += 1;
                 flight.fetches.extend(fetches);
             }
             other => panic!("{place:?} did not expect {other:?}"),

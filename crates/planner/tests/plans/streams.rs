@@ -62,6 +62,7 @@ fn of_random_trainers() {
     let hits = take_hits();
     for probe in [
         Probe::KeptValueRecalled,
+        Probe::RowsRecalledFromLongAgo,
         Probe::RowServedByItsOwner,
         Probe::RowAwaitedAtItsShard,
         Probe::RowsReadEarly,

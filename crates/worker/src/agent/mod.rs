@@ -9,6 +9,7 @@ mod kept_plans;
 mod piggyback;
 mod relay;
 mod steps;
+mod trailing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +31,7 @@ use self::kept_plans::KeptPlans;
 use self::piggyback::Piggyback;
 use self::relay::Relaying;
 use self::steps::{Part, Staging};
+use self::trailing::Trailing;
 use crate::executor::{Clock, Executor, Spawner};
 use crate::fragments::Reassembly;
 use crate::{FromTask, PeerMessage, StreamMessage, ToTask};
@@ -76,6 +78,7 @@ pub struct Agent {
     relaying: Relaying,
     deferred: DeferredSends,
     piggyback: Piggyback,
+    trailing: Trailing,
     reassembly: Reassembly,
     depot: Depot,
     outputs: Vec<AgentOutput>,
@@ -100,6 +103,7 @@ impl Agent {
             relaying: Relaying::default(),
             deferred,
             piggyback,
+            trailing: Trailing::default(),
             reassembly: Reassembly::default(),
             depot: Depot::default(),
             outputs: Vec::new(),
@@ -246,6 +250,7 @@ impl Agent {
         self.depot.clear();
         self.deferred = Default::default();
         self.piggyback = Piggyback::default();
+        self.trailing = Trailing::default();
         self.reassembly = Reassembly::default();
         self.tasks.iter_mut().for_each(|task| task.resets += 1);
         self.tell_tasks(AgentOutput::Task, &ToTask::Reset);

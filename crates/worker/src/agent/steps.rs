@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_program::{Action, EdgeId, MachineId, MachinePlan, Place, Program, TaskId};
 use stepwise_protocol::control::{Install, InstalledPart, PlanStamp, Report};
 use stepwise_protocol::step::{Launch, Transfer};
@@ -30,6 +30,8 @@ pub(super) struct Part {
     tasks: Vec<(u16, bool)>,
     /// The least lead of each of [`MachinePlan::riders`].
     riders: FxHashMap<(Place, EdgeId), usize>,
+    /// [`MachinePlan::trailing`].
+    trailing: FxHashSet<(Place, EdgeId)>,
     fan_ins: FanIns,
     exchanges_rows: bool,
     holds_shards: bool,
@@ -75,6 +77,7 @@ impl Agent {
         let exchanges_rows = plan.agent.instructions.iter().any(|it| matches!(it.action, Action::Route(_)));
         self.executor.install(id, hand_over(&mut plan.agent), variables);
         let riders = plan.riders.iter().map(|&(to, edge, lead)| ((to, edge), lead as usize)).collect();
+        let trailing = plan.trailing.iter().copied().collect();
         self.take_part(id);
         plan.peers.iter().for_each(|&peer| *self.plans_by_peer.entry(peer).or_default() += 1);
         self.parts.insert(
@@ -84,6 +87,7 @@ impl Agent {
                 stamp: stamp.map(|stamp| (workspace, stamp)),
                 tasks,
                 riders,
+                trailing,
                 fan_ins,
                 exchanges_rows,
                 holds_shards,
@@ -175,7 +179,7 @@ impl Agent {
 
     /// Whether [`Self::advance`] has anything to do.
     pub fn is_ready(&self) -> bool {
-        self.executor.is_ready()
+        self.executor.is_ready() || !self.trailing.is_empty()
     }
 
     /// Runs some of its own program for the step whose turn it is.
@@ -207,6 +211,9 @@ impl Agent {
         if self.deferred.is_clear_ahead() {
             self.send_deferred();
         }
+        if !self.trailing.is_empty() {
+            self.trailing.release(self.executor.is_ready(), self.executor.now(), &mut self.outputs);
+        }
     }
 
     /// Whether frames for standbys are waiting for a later step's, which may never come.
@@ -236,11 +243,20 @@ impl Agent {
                 self.piggyback.hold(to, transfer, least_lead)
             }
             Place::Task(_) => self.send_now(to, transfer),
+            Place::Agent(_) if self.trails(to, &transfer) => {
+                let frame = [transfer].into_iter().chain(self.piggyback.take(to));
+                self.trailing.hold(frame.map(|transfer| addressed(to, transfer)), self.executor.now());
+            }
             Place::Agent(_) => {
                 self.deferred.passed_by(&transfer);
                 self.send_now(to, transfer);
             }
         }
+    }
+
+    fn trails(&self, to: Place, &Transfer { key, edge, .. }: &Transfer) -> bool {
+        let part = self.staging.get(&key).and_then(|staging| self.parts.get(&staging.plan));
+        part.is_some_and(|part| part.trailing.contains(&(to, edge)))
     }
 
     /// Gives `None` unless the transfer can wait now for one that an earlier step will send the same way.
@@ -278,14 +294,15 @@ impl Agent {
         staging.awaited.retain(|&place| place != by);
         if staging.awaited.is_empty() {
             let Staging { parent, fetches, .. } = self.staging.remove(&key).expect("found above");
-            self.outputs.push(match parent {
-                Some(parent) => AgentOutput::Peer(parent, PeerMessage::Staged(key)),
-                None => AgentOutput::Leader(self.depot.staged(
-                    key,
-                    fetches,
-                    self.executor.thresholds().inline_bytes,
-                )),
-            });
+            match parent.map(|parent| AgentOutput::Peer(parent, PeerMessage::Staged(key))) {
+                // The parent holds shards, so it can share the frame of their sums.
+                Some(word) if !self.trailing.is_empty() => self.trailing.hold([word], self.executor.now()),
+                Some(word) => self.outputs.push(word),
+                None => {
+                    let inline_bytes = self.executor.thresholds().inline_bytes;
+                    self.outputs.push(AgentOutput::Leader(self.depot.staged(key, fetches, inline_bytes)));
+                }
+            }
         }
     }
 }

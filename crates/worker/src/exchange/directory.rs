@@ -1,6 +1,5 @@
 //! Decides which rows of a table go through their owners, from the ids of the steps before and after.
 
-use stepwise_program::REACH;
 use stepwise_protocol::coverage::Probe;
 use stepwise_tensor::cancel::stretches;
 use stepwise_tensor::{DType, Result, Tensor};
@@ -9,7 +8,7 @@ use super::id_table::IdTable;
 use super::mismatch;
 
 /// What is known of a row that this step uses is one word. These bits of it say how recently a predecessor wrote the row at its shard
-/// alone: [`REACH`] for the latest, and 0 if the last write was older or went through the row's owner.
+/// alone: the reach for the latest, and 0 if the last write was older or went through the row's owner.
 const RECENCY: u32 = 0xff;
 /// Set if the last write went through the row's owner, which therefore has the result.
 const OWNED: u32 = 1 << 8;
@@ -20,10 +19,11 @@ const WANTED: u32 = 1 << 9;
 ///
 /// Rule: a row is served by its owner only if the last write to it went through that owner. Otherwise it is read from
 /// its shard, at a version that has that write.
-pub(crate) fn classify(lookups: usize, inputs: &[Tensor]) -> Result<Vec<Tensor>> {
+pub(crate) fn classify(lookups: usize, reach: usize, inputs: &[Tensor]) -> Result<Vec<Tensor>> {
+    assert!(reach <= RECENCY as usize, "a recency fits in its bits");
     let lacking = || mismatch("a directory lacks some of its ids");
     let (own, others) = inputs.split_at_checked(1 + lookups).ok_or_else(lacking)?;
-    let (past, later) = others.split_at_checked(2 * REACH).ok_or_else(lacking)?;
+    let (past, later) = others.split_at_checked(2 * reach).ok_or_else(lacking)?;
     // A step usually writes the very ids that it reads.
     let is_written = |ids: &Tensor| ids.bytes() == own[0].bytes();
     let lists =
@@ -39,7 +39,7 @@ pub(crate) fn classify(lookups: usize, inputs: &[Tensor]) -> Result<Vec<Tensor>>
 
     // The oldest first, so that the latest write is the one that stands.
     for (steps_since, [ids, marks]) in past.as_chunks().0.iter().enumerate().rev() {
-        let (ids, marks, direct) = (ids.values::<i64>(), marks.bytes(), (REACH - steps_since) as u32);
+        let (ids, marks, direct) = (ids.values::<i64>(), marks.bytes(), (reach - steps_since) as u32);
         let note = |at: usize| rows[table.get(ids[at])] = if marks[at] != 0 { OWNED } else { direct };
         stretches(ids.len().min(marks.len())).flatten().for_each(note);
     }
@@ -70,7 +70,7 @@ pub(crate) fn classify(lookups: usize, inputs: &[Tensor]) -> Result<Vec<Tensor>>
     }
     Probe::RowAwaitedAtItsShard.hit_if(recency > 0);
     Probe::RowServedByItsOwner.hit_if(is_any_served);
-    outputs.insert(0, Tensor::scalar(REACH as i64 - i64::from(recency)));
+    outputs.insert(0, Tensor::scalar(reach as i64 - i64::from(recency)));
     Ok(outputs)
 }
 
@@ -93,7 +93,7 @@ mod tests {
     }
 
     /// Classifies a step that reads and writes rows 1 to 4, of which a later step reads 3 and 4.
-    fn verdict(past: [&[(i64, bool)]; REACH]) -> (i64, Vec<i64>, Vec<u8>) {
+    fn verdict<const REACH: usize>(past: [&[(i64, bool)]; REACH]) -> (i64, Vec<i64>, Vec<u8>) {
         let mut inputs = vec![ids(&[1, 2, 3, 4]); 2];
         for writes in past {
             inputs.push(ids(&Vec::from_iter(writes.iter().map(|write| write.0))));
@@ -101,7 +101,7 @@ mod tests {
                 .push(marks(&Vec::from_iter(0..writes.len() as i32), |position| writes[position].1).unwrap());
         }
         inputs.push(ids(&[4, 3, 9]));
-        let [slack, lent, owned, served] = &classify(1, &inputs).unwrap()[..] else {
+        let [slack, lent, owned, served] = &classify(1, REACH, &inputs).unwrap()[..] else {
             panic!("there are four")
         };
         assert_eq!(owned.bytes(), [0, 0, 1, 1]);
@@ -114,5 +114,11 @@ mod tests {
         assert_eq!(verdict([&[(3, true)], &[(3, false), (1, true)]]), (2, vec![4], vec![1, 0, 1, 0]));
         assert_eq!(verdict([&[(3, true)], &[(2, false)]]), (1, vec![4], vec![0, 0, 1, 0]));
         assert_eq!(verdict([&[(3, false)], &[(3, true)]]), (0, vec![3, 4], vec![0, 0, 0, 0]));
+    }
+
+    #[test]
+    fn the_slack_is_the_number_of_steps_since_the_last_write_without_an_owner() {
+        assert_eq!(verdict([&[], &[], &[], &[], &[(1, true)]]), (5, vec![3, 4], vec![1, 0, 0, 0]));
+        assert_eq!(verdict([&[], &[], &[], &[(2, false)], &[(1, false)]]), (3, vec![3, 4], vec![0; 4]));
     }
 }

@@ -276,7 +276,7 @@ impl Executor {
                 .for_each(|early| run.receive(early, &mut self.recorder));
         }
         if table.uses_registers {
-            self.registers.note_launch(launch.plan, key);
+            self.registers.note_launch(launch.plan, key, table.reach);
         }
         self.runs.add(run);
         true

@@ -182,8 +182,8 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
         (Action::Reroute(far, near), [map, targets @ ..]) => {
             exchange::reroute(far, *near, map, targets).map(Outputs::from_vec)
         }
-        (Action::Classify { lookups }, ids) => {
-            exchange::classify(*lookups as usize, ids).map(Outputs::from_vec)
+        (&Action::Classify { lookups, reach }, ids) => {
+            exchange::classify(lookups as usize, reach as usize, ids).map(Outputs::from_vec)
         }
         (Action::Find, [ids, lists @ ..]) => exchange::find(ids, lists).map(one),
         (Action::Stitch, [map, rows @ ..]) => exchange::stitch(map, rows).map(Outputs::from_vec),

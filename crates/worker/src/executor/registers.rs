@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use stepwise_program::{Action, REACH, Register};
+use stepwise_program::{Action, LEAST_REACH, Register};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{PlanId, StepKey, Ticket};
 use stepwise_tensor::{DType, Result, Tensor};
@@ -27,6 +27,8 @@ pub(super) struct Registers {
 struct Record {
     key: StepKey,
     is_running: bool,
+    /// How many of the steps after it can recall what it keeps, and how many before it can preview that.
+    reach: usize,
     kept: BTreeMap<Register, Tensor>,
     /// Later steps' recalls of its registers.
     recalls: Vec<(Register, Waiter)>,
@@ -48,11 +50,22 @@ impl Registers {
         matches!(action, Action::Keep(_) | Action::Recall { .. } | Action::Preview { .. })
     }
 
-    pub fn note_launch(&mut self, plan: PlanId, key: StepKey) {
+    /// How many steps back or ahead an action looks.
+    pub fn reach_of(action: &Action) -> usize {
+        match *action {
+            Action::Recall { steps_back: steps, .. } | Action::Preview { steps_ahead: steps, .. } => {
+                steps as usize
+            }
+            _ => 0,
+        }
+    }
+
+    pub fn note_launch(&mut self, plan: PlanId, key: StepKey, reach: usize) {
         let (kept, recalls, previews) = Default::default();
         self.plans.entry(plan).or_default().push_back(Record {
             key,
             is_running: true,
+            reach,
             kept,
             recalls,
             previews,
@@ -60,13 +73,16 @@ impl Registers {
     }
 
     /// Notes that a step has finished here or failed, and forgets what no step can still recall.
+    ///
+    /// Rule: what a step has kept stays until all the steps within its plan's reach have ended.
     pub fn note_end(&mut self, plan: PlanId, key: StepKey) {
         let Some(records) = self.plans.get_mut(&plan) else { return };
         records.iter_mut().filter(|record| record.key == key).for_each(|record| record.is_running = false);
-        while records.len() > REACH && records.range(..=REACH).all(|record| !record.is_running) {
+        let reach = records.front().map_or(0, |record| record.reach);
+        while records.len() > reach && records.range(..=reach).all(|record| !record.is_running) {
             records.pop_front();
         }
-        for record in records.iter_mut().filter(|record| record.is_running).take(REACH + 1) {
+        for record in records.iter_mut().filter(|record| record.is_running).take(least_lead(reach) + 1) {
             self.woken.extend(record.previews.drain(..).map(|(_, waiter)| waiter));
         }
     }
@@ -111,10 +127,10 @@ impl Registers {
             }
             Action::Preview { register, steps_ahead } => {
                 let own = position_of(records, step.key);
-                let has_come =
-                    records.get(own + steps_ahead as usize).is_some_and(|it| it.kept.contains_key(&register));
-                let waits =
-                    !has_come && records.range(..own).filter(|record| record.is_running).count() > REACH;
+                let later = records.range(own + 1..).take(steps_ahead as usize);
+                let seen = later.take_while(|it| it.kept.contains_key(&register)).count();
+                let lead = records.range(..own).filter(|record| record.is_running).count();
+                let waits = seen < steps_ahead as usize && lead > least_lead(seen);
                 records[own].previews.extend(waits.then_some((register, waiter)));
                 waits
             }
@@ -138,7 +154,7 @@ impl Registers {
                 records[own].kept.extend(input.map(|x| (register, x)));
                 let is_for_it = |(awaited, _): &mut (Register, Waiter)| *awaited == register;
                 self.woken.extend(records[own].recalls.extract_if(.., is_for_it).map(|(_, waiter)| waiter));
-                for earlier in records.range_mut(own.saturating_sub(REACH)..own) {
+                for earlier in records.range_mut(own.saturating_sub(records[own].reach)..own) {
                     self.woken.extend(earlier.previews.extract_if(.., is_for_it).map(|(_, waiter)| waiter));
                 }
                 Ok(None)
@@ -146,7 +162,10 @@ impl Registers {
             Action::Recall { register, steps_back } => {
                 let Some(key) = step.predecessor(steps_back) else { return Ok(input) };
                 Probe::KeptValueRecalled.hit();
-                Ok(Some(records[position_of(records, key)].kept[&register].clone()))
+                let kept = &records[position_of(records, key)].kept[&register];
+                Probe::RowsRecalledFromLongAgo
+                    .hit_if(steps_back > LEAST_REACH && kept.dtype() == DType::F32 && !kept.is_empty());
+                Ok(Some(kept.clone()))
             }
             Action::Preview { register, steps_ahead } => {
                 let kept =
@@ -162,6 +181,15 @@ impl Position<'_> {
     pub fn predecessor(self, steps_back: u32) -> Option<StepKey> {
         self.predecessors.get(steps_back as usize - 1).map(|&ticket| StepKey { ticket, ..self.key })
     }
+}
+
+/// The number of earlier steps running at which a step stops waiting for later ones, if it has `seen` so many.
+///
+/// The steps in flight are all that there is to divide between the two. Rows can leave their shards as many steps early as were seen,
+/// but only once the step has stopped waiting and its marks have gone out and back. So a stall of this machine is hidden for the
+/// lesser of the two, and they are kept level.
+fn least_lead(seen: usize) -> usize {
+    (seen + 1).max(LEAST_REACH as usize)
 }
 
 fn position_of(records: &VecDeque<Record>, key: StepKey) -> usize {

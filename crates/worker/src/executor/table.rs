@@ -26,6 +26,8 @@ pub(crate) struct Table {
     pub(super) constants: Vec<Tensor>,
     /// Whether its steps keep tensors for one another.
     pub(super) uses_registers: bool,
+    /// The most steps that they look back or ahead for those.
+    pub(super) reach: usize,
     pub(super) uses_shards: bool,
     pub(super) instructions: Vec<Instruction>,
     /// The id of each of the step's variables.
@@ -127,6 +129,7 @@ impl Table {
             length: count - constants.len(),
             constants,
             uses_registers: instructions.iter().any(|it| Registers::are_used_by(&it.action)),
+            reach: instructions.iter().map(|it| Registers::reach_of(&it.action)).max().unwrap_or(0),
             uses_shards: instructions.iter().any(|it| it.action.shard().is_some()),
             instructions,
             variables,

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Value, VariableRef};
-use stepwise_program::{Action, OwnerRouting, Place, REACH, Register, ShardRef};
+use stepwise_program::{Action, LEAST_REACH, MOST_REACH, OwnerRouting, Place, Register, ShardRef};
 use stepwise_tensor::{DType, Tensor};
 
 use super::families::{Family, NEAR_SHARE};
@@ -124,7 +124,7 @@ impl Lowering<'_> {
     fn classify(&mut self, table: VariableRef, written: &Exchange, read: &[Rc<Exchange>]) -> Vec<Verdict> {
         let marks_register = self.owners.new_register();
         let read_registers: Vec<Register> = read.iter().map(|_| self.owners.new_register()).collect();
-        let holdings = self.holdings(table);
+        let (holdings, reach) = (self.holdings(table), self.reach());
         let classify = |(position, (place, _)): (u32, (Place, _))| {
             let lanes: Vec<Lane> = [written]
                 .into_iter()
@@ -143,15 +143,20 @@ impl Lowering<'_> {
             inputs.extend(past_ids.into_iter().zip(past_marks).flat_map(|(ids, marks)| [ids, marks]));
             for (lane, &register) in lanes[1..].iter().zip(&read_registers) {
                 self.emit(Action::Keep(register), place, [lane.ids], []);
-                for steps_ahead in 1..=REACH as u32 {
+                // A preview that gave up before the step's own ids had come would only miss those that come with them.
+                self.gate = Wires::from_slice(&[lane.ids]);
+                for steps_ahead in 1..=reach {
                     let size = self.net.wire(lane.ids).size;
                     inputs.extend(self.emit(Action::Preview { register, steps_ahead }, place, [], [size]));
                 }
+                self.gate.clear();
             }
             let marks = lanes.iter().map(|lane| Size::of(lane.count));
             let sizes: Vec<Size> = [Size::of(ID_BYTES), Size::default()].into_iter().chain(marks).collect();
-            let (action, ids) =
-                (Action::Classify { lookups: read.len() as u32 }, (1 + REACH as u64) * count(&lanes));
+            let (action, ids) = (
+                Action::Classify { lookups: read.len() as u32, reach },
+                u64::from(2 + reach / 2) * count(&lanes),
+            );
             let outputs = self.emit_pass(action, place, inputs, &sizes, ids);
             self.emit(Action::Keep(marks_register), place, [outputs[2]], []);
             Verdict { place, slack: outputs[0], lent: outputs[1], marks: outputs[2..].into() }
@@ -358,7 +363,18 @@ impl Lowering<'_> {
     fn find(&mut self, lane: &Lane, lists: &[WireId]) -> WireId {
         let (place, inputs) =
             (self.net.wire(lane.ids).place, [&lane.ids].into_iter().chain(lists).copied().collect());
-        self.emit_pass(Action::Find, place, inputs, &[Size::default()], (1 + REACH as u64) * lane.count)[0]
+        self.emit_pass(
+            Action::Find,
+            place,
+            inputs,
+            &[Size::default()],
+            u64::from(2 + self.reach() / 2) * lane.count,
+        )[0]
+    }
+
+    /// How many steps the plan looks back and ahead. The other half of those in flight are for rows to come early in.
+    fn reach(&self) -> u32 {
+        (self.flow.costs.steps_in_flight / 2).clamp(LEAST_REACH, MOST_REACH)
     }
 
     /// Keeps some ids for later steps, and gives those that the steps before kept.
@@ -378,7 +394,7 @@ impl Lowering<'_> {
         chained: bool,
     ) -> Wires {
         let default = self.constant_at(place, default);
-        (1..=REACH)
+        (1..=self.reach() as usize)
             .map(|steps_back| self.recall(place, (register, steps_back), default, size, chained))
             .collect()
     }
