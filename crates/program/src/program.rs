@@ -352,6 +352,9 @@ pub enum Action {
     ListRows(ShardRef),
     /// `(its inputs) -> (what it ends with)`: see [`Formula::eval`].
     InSlices(Box<Formula>),
+    /// `(ids of k sources, marks of k sources) -> (ids of k sources)`: those that are not marked, in order. They are the very ids
+    /// that a [`Action::Reroute`] of the route which made them gives for that target.
+    Unmarked,
 }
 
 fn least_reach() -> u32 {
@@ -405,6 +408,7 @@ impl Action {
             Self::Classify { .. } => "classify rows",
             Self::Reroute(..) => "reroute ids",
             Self::RouteToOwners(_) => "route ids to owners",
+            Self::Unmarked => "drop marked ids",
             Self::Find => "find rows",
             Self::JoinBags { .. } => "join bags",
             Self::InSlices(_) => "compute in slices",

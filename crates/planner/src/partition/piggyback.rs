@@ -17,7 +17,13 @@ pub(super) fn find_riders(net: &Net, messages: &mut [Message]) {
     }
     let is_ahead = runs_ahead(net);
     let leads = least_leads(net, &is_ahead);
-    let can_wait = |message: &Message| message.sent.iter().all(|wire| is_ahead[wire.index()]);
+    // Each step for which an early read's ids waited would be one fewer that its rows hide a stall for.
+    let early_reads = net.work.iter().filter(|work| matches!(work.action, Some(Action::ReadRowsEarly(_))));
+    let urgent: FxHashSet<_> = early_reads.flat_map(Work::needs).collect();
+    let can_wait = |message: &Message| {
+        message.sent.iter().all(|wire| is_ahead[wire.index()])
+            && !message.received.iter().any(|it| urgent.contains(it))
+    };
     let is_agents = |message: &Message| matches!(message.from, Place::Agent(_)) && !message.is_mirrored;
     let carriers = messages.iter().filter(|message| is_agents(message) && !can_wait(message));
     let busy_links: FxHashSet<_> = carriers.map(|message| (message.from, message.to)).collect();

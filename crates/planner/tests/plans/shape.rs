@@ -292,11 +292,7 @@ fn the_values_of_all_variables_share_one_frame_each_way_between_two_owners() {
     // A few pairs also carry the loss or the counter.
     let usual = |pair: &dyn Fn(u32) -> usize| (3..11).map(pair).min().unwrap();
     assert_eq!(usual(&|machine| frames(machine, 11)), 3, "ids, values and gradients");
-    assert_eq!(
-        usual(&|machine| frames(machine, 1)),
-        4,
-        "all ids, far ids, owned ids, and gradients with sums"
-    );
+    assert_eq!(usual(&|machine| frames(machine, 1)), 3, "all ids, owned ids, and gradients with sums");
     assert_eq!(usual(&|machine| frames(1, machine)), 2, "marks, and rows with loans");
 }
 
@@ -367,7 +363,7 @@ fn in_a_nested_exchange_only_rows_and_gradients_need_frames() {
         leads.sort_unstable();
         leads
     };
-    assert_eq!(leads(45, 9), [None, Some(2), Some(3), Some(6)], "gradients, owned ids, far ids and all ids");
+    assert_eq!(leads(45, 9), [None, Some(2), Some(6)], "gradients, owned ids and all ids");
     assert_eq!(leads(9, 45), [None, Some(5)], "rows and marks");
     assert_eq!(leads(45, 46), [None, None, Some(4)], "gradients, values and near ids");
 }

@@ -5,7 +5,7 @@ use stepwise_tensor::cancel::stretches;
 use stepwise_tensor::{DType, Result, Tensor};
 
 use super::id_table::IdTable;
-use super::mismatch;
+use super::{cut, mismatch};
 
 /// What is known of a row that this step uses is one word. These bits of it say how recently a predecessor wrote the row at its shard
 /// alone: the reach for the latest, and 0 if the last write was older or went through the row's owner.
@@ -72,6 +72,28 @@ pub(crate) fn classify(lookups: usize, reach: usize, inputs: &[Tensor]) -> Resul
     Probe::RowServedByItsOwner.hit_if(is_any_served);
     outputs.insert(0, Tensor::scalar(reach as i64 - i64::from(recency)));
     Ok(outputs)
+}
+
+/// Runs [`Action::Unmarked`](stepwise_program::Action::Unmarked).
+///
+/// Rule: both ends of a link list its far rows in one order, which is that of the ids that were first sent. A route puts a target's
+/// ids in an order that depends only on where and how often each was mentioned, so leaving some out moves none of the rest.
+pub(crate) fn unmarked(lists: &[Tensor]) -> Result<Vec<Tensor>> {
+    let (ids, marks) = lists.split_at(lists.len() / 2);
+    if !ids.iter().map(Tensor::len).eq(marks.iter().map(Tensor::len)) {
+        return Err(mismatch("the marks do not match the ids that were routed"));
+    }
+    let mut all = Tensor::scratch(DType::I64, &[ids.iter().map(Tensor::len).sum()])?;
+    let (room, mut count, mut lengths) = (all.values_mut::<i64>(), 0, Vec::with_capacity(ids.len()));
+    for (ids, marks) in ids.iter().zip(marks) {
+        let (ids, marks, before) = (ids.values::<i64>(), marks.bytes(), count);
+        for at in stretches(ids.len()).flatten() {
+            room[count] = ids[at];
+            count += usize::from(marks[at] == 0);
+        }
+        lengths.push(count - before);
+    }
+    Ok(cut(&all, lengths).collect())
 }
 
 fn marks(numbers: &[i32], mut is_marked: impl FnMut(usize) -> bool) -> Result<Tensor> {

@@ -15,7 +15,7 @@ mod tree;
 
 pub(crate) use bags::{bytes_to_combine, bytes_to_pool, combine_bags, join_bags, pool, runs};
 pub(crate) use combine::{combine, combine_one};
-pub(crate) use directory::classify;
+pub(crate) use directory::{classify, unmarked};
 pub(crate) use products::sum_of_products;
 pub(crate) use route::{find, reroute, route, route_to_owners};
 pub(crate) use rows::{collect, concat, deal, divide, divide_by};

@@ -59,7 +59,10 @@ proptest! {
         let marks = |ids: &Tensor| Vec::from_iter(ids.values::<i64>().iter().map(|id| u8::from(id % 3 == 0)));
         let marks = routed[1..].iter().map(|ids| Tensor::from_slice(ids.shape(), &marks(ids)).unwrap());
         let (near, targets) = (OwnerRouting { owners: 4, stride: 2, targets: 2 }, routed[1..].iter().cloned().chain(marks));
-        check(&reroute(&routing, near, &routed[0], &Vec::from_iter(targets)).unwrap(), &sources, width);
+        let targets = Vec::from_iter(targets);
+        let rerouted = reroute(&routing, near, &routed[0], &targets).unwrap();
+        assert_eq!(unmarked(&targets).unwrap(), rerouted[1..routed.len()]);
+        check(&rerouted, &sources, width);
     }
 }
 

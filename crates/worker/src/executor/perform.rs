@@ -185,6 +185,7 @@ pub(super) fn compute(action: &Action, inputs: &mut [Tensor]) -> Result<Outputs>
         (&Action::Classify { lookups, reach }, ids) => {
             exchange::classify(lookups as usize, reach as usize, ids).map(Outputs::from_vec)
         }
+        (Action::Unmarked, lists) => exchange::unmarked(lists).map(Outputs::from_vec),
         (Action::Find, [ids, lists @ ..]) => exchange::find(ids, lists).map(one),
         (Action::Stitch, [map, rows @ ..]) => exchange::stitch(map, rows).map(Outputs::from_vec),
         (Action::Combine { leaves, row }, [map, values @ ..]) => {
@@ -261,6 +262,7 @@ pub(super) fn effort(action: &Action, inputs: &[Tensor]) -> f64 {
             | Action::RouteToOwners(_)
             | Action::Reroute(..)
             | Action::Classify { .. }
+            | Action::Unmarked
             | Action::Find,
             _,
         ) => bytes() * ID_BYTE_NS,

@@ -3,7 +3,8 @@
 //! The agent of each machine that holds shards is the *directory* for its rows. Ids go there first, steps ahead of their
 //! use. It marks the rows that a later step is about to read, which their owners will update, and those that an owner
 //! has just updated, which it will serve. The marks go back, and each machine routes its ids again by them. Rows without
-//! a mark are read from the shards early, and their gradients go straight back.
+//! a mark are read from the shards early, and their gradients go straight back. The directory knows which those are, so they
+//! leave with the marks, and their ids are not sent again.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -16,7 +17,9 @@ use stepwise_tensor::{DType, Tensor};
 use super::families::{Family, NEAR_SHARE};
 use super::{Division, Member, Owned, Team};
 use crate::lower::Lowering;
-use crate::lower::exchange::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Lane, Part, Subtree, Tree, count};
+use crate::lower::exchange::{
+    Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Junction, Lane, Part, Subtree, Tree, count, sizes,
+};
 use crate::net::{Dispatch, Size, WireId, Wires};
 
 /// The guess for the share of an owner's ids that are left once it has merged their duplicates. They are the hot ones.
@@ -189,8 +192,9 @@ impl Lowering<'_> {
             false => (Dispatch::Early, Dispatch::JustInTime),
         };
         builder.dispatch = far_dispatch;
-        let all_ids: u64 = local.iter().map(|junction| count(&junction.targets)).sum();
-        let far_tree = builder.tree_to_holders(&leaves, (all_ids as f64 * (1.0 - NEAR_SHARE)) as u64);
+        // Far rows take the way that their ids did.
+        let far_tree =
+            builder.tree_to_holders(&leaves, local.iter().map(|junction| count(&junction.sources)).sum());
         let divide = |part: &Part, ids: f64| {
             let routing @ OwnerRouting { targets, .. } = tree.routing(part);
             (routing, vec![((ids / f64::from(targets)).ceil() as u64, near_dispatch); targets as usize])
@@ -208,9 +212,21 @@ impl Lowering<'_> {
             let inputs = [junction.map].into_iter().chain(ids).chain(marks).collect();
             let mut lanes = builder.junction(action, leaf.place(), inputs, &junction.sources, counts);
             near.push(lanes.split_off(shards.len()));
-            far.push(lanes);
+            far.push(beside(lanes, junction));
         }
-        far_tree.forward(far, |part, lanes| if part.is_leaf { lanes } else { builder.pass(part, lanes) });
+        let mut relays = remote.iter();
+        far_tree.forward(far, |part, lanes| {
+            if part.is_leaf {
+                return lanes;
+            }
+            let sources = builder.lowering.unmarked(part.place(), &lanes, &marks);
+            let targets = builder.pass(part, sources);
+            if part.is_end() {
+                Vec::new()
+            } else {
+                beside(targets, relays.next().expect("the survey had this relay"))
+            }
+        });
         let owned = tree.forward(near, |part, sources| {
             if part.is_leaf {
                 return sources;
@@ -234,6 +250,15 @@ impl Lowering<'_> {
         }
         builder.dispatch = Dispatch::Early;
         Routes { exchange: builder.end_at_shards(), owned }
+    }
+
+    /// Some far lanes, with ids that are made where they arrive, from those of the survey's lanes beside them.
+    fn unmarked(&mut self, place: Place, lanes: &[(Lane, Lane)], marks: &[WireId]) -> Vec<Lane> {
+        let (far, surveyed): (Vec<Lane>, Vec<Lane>) = lanes.iter().copied().unzip();
+        let inputs =
+            surveyed.iter().map(|lane| lane.ids).chain(surveyed.iter().map(|lane| marks[lane.index]));
+        let ids = self.emit_pass(Action::Unmarked, place, inputs.collect(), &sizes(&far, ID_BYTES), 0);
+        far.into_iter().zip(ids).map(|(lane, ids)| Lane { ids, ..lane }).collect()
     }
 
     /// Each owner's rows of each variable before the step: those that it kept, and those that the directories lend it.
@@ -398,6 +423,12 @@ impl Lowering<'_> {
             .map(|steps_back| self.recall(place, (register, steps_back), default, size, chained))
             .collect()
     }
+}
+
+/// Each of a junction's far lanes, with the lane of the survey's junction that goes the same way.
+fn beside(far: Vec<Lane>, surveyed: &Junction) -> Vec<(Lane, Lane)> {
+    assert_eq!(far.len(), surveyed.targets.len(), "far rows take the way that their ids did");
+    far.into_iter().zip(surveyed.targets.iter().copied()).collect()
 }
 
 fn no_rows(dtype: DType, row_shape: &[usize]) -> Tensor {
