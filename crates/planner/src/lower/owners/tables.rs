@@ -312,11 +312,12 @@ impl Lowering<'_> {
                     self.net.wire(lane.ids).place,
                     Size::of(lane.count.saturating_mul(self.row_bytes(variable))),
                 );
+                // A stitch is priced by its inputs, and takes no more rows from them for there being more.
                 let kept = self.recall_all(
                     place,
                     registers[owner],
                     no_rows(declared.dtype, declared.row_shape()),
-                    size,
+                    Size::of(size.bytes / u64::from(self.reach()) * u64::from(LEAST_REACH)),
                     true,
                 );
                 let lent = lent[..loans.sources].iter().skip(owner).step_by(owned.len());
