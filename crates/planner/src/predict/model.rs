@@ -38,6 +38,8 @@ pub(super) struct Job {
     pub chained: bool,
     /// Whether it makes a value for which the next step waits.
     pub is_write: bool,
+    /// Whether it is a send that waits until its process has nothing else to do.
+    pub trails: bool,
     /// How many jobs of its own step it waits for.
     pub needs: u32,
     /// Positions past the last job stand for the jobs of later steps.
@@ -73,7 +75,7 @@ impl Model {
         let jobs = Vec::with_capacity(2 * messages.len() + net.work.len());
         let mut builder =
             Builder { model, jobs, processes, makers: vec![0; net.wires.len()], needs, stores, owned };
-        messages.iter().for_each(|message| builder.add_message(message));
+        messages.iter().for_each(|message| builder.add_message(message, net));
         builder.add_work(net, order);
         builder.add_launches();
         builder.connect()
@@ -157,11 +159,19 @@ impl Builder {
             places.push(place);
             places.len() as u32 - 1
         });
-        jobs.push(Job { process, kind, chained, is_write: false, needs: 0, followers: SmallVec::new() });
+        jobs.push(Job {
+            process,
+            kind,
+            chained,
+            is_write: false,
+            trails: false,
+            needs: 0,
+            followers: SmallVec::new(),
+        });
         jobs.len() as u32 - 1
     }
 
-    fn add_message(&mut self, message: &Message) {
+    fn add_message(&mut self, message: &Message, net: &Net) {
         let share = if message.least_lead.is_some() { RIDER_SHARE } else { 1.0 };
         let [send, receive] = [(message.from, true), (message.to, false)].map(|(place, is_send)| {
             let is_local = message.from.machine() == message.to.machine();
@@ -175,6 +185,7 @@ impl Builder {
         self.needs.extend(message.sent.iter().map(|&wire| (wire, send)));
         message.received.iter().for_each(|wire| self.makers[wire.index()] = receive);
         self.jobs[send as usize].followers.push(receive);
+        self.jobs[send as usize].trails = message.trails(net);
         self.jobs[receive as usize].needs = 1;
     }
 

@@ -31,7 +31,8 @@ enum Event {
 
 #[derive(Clone, Default)]
 struct Process {
-    ready: BinaryHeap<Reverse<Turn>>,
+    /// Each after whether it trails.
+    ready: BinaryHeap<Reverse<(bool, Turn)>>,
     /// Whether it has a core, or is waiting for one.
     is_awake: bool,
     running_since: f64,
@@ -164,7 +165,7 @@ impl<'a> Simulation<'a> {
         if *needs == 0 {
             let jobs = &self.priced.model.jobs;
             let process = jobs[turn % jobs.len()].process as usize;
-            self.processes[process].ready.push(Reverse(turn));
+            self.processes[process].ready.push(Reverse((jobs[turn % jobs.len()].trails, turn)));
             if !std::mem::replace(&mut self.processes[process].is_awake, true) {
                 let woken = self.now + self.jitter();
                 self.events.push(Reverse((woken.to_bits(), Event::Woken(process))));
@@ -200,7 +201,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn start_next(&mut self, process: usize) {
-        let Reverse(turn) = self.processes[process].ready.pop().expect("it is awake for a job");
+        let Reverse((_, turn)) = self.processes[process].ready.pop().expect("it is awake for a job");
         let job = turn % self.priced.seconds.len();
         let end =
             self.now + if self.counts(&self.priced.model.jobs[job]) { self.priced.seconds[job] } else { 0.0 };
