@@ -23,6 +23,8 @@ const WORTH_MORE_MACHINES: f64 = 0.95;
 const LEAST_SHARE_OF_ROWS: f64 = 0.125;
 /// The number of owners is searched for only if an average machine's frames take this share of a step.
 const LEAST_SHARE_OF_FRAMES: f64 = 0.1;
+/// Any frame may be late, which a forecast leaves out. So in that search, frames count this many times more.
+const FRAME_PENALTY: f64 = 4.0;
 /// The search goes at most this far from the usual number of owners, since each step takes as long as a draft.
 const MOST_THINNING: i8 = 2;
 
@@ -68,9 +70,9 @@ impl Drafter<'_> {
     /// Tries fewer owners and more, for as long as that gains. Relays for their rows are not tried, though they save frames: forecasts
     /// are too kind to a further hop.
     fn refine(&self, placed: &Placed, mut best: (Draft, Judgement)) -> (Draft, Judgement) {
-        // Any frame may be late, which a forecast leaves out. So frames count twice.
         let framing = |draft: &Draft| draft.frames_a_machine() * self.request.costs.link_frame_seconds;
-        let score = |(draft, (_, forecast)): &(Draft, Judgement)| forecast.seconds + framing(draft);
+        let score =
+            |(draft, (_, forecast)): &(Draft, Judgement)| forecast.seconds + FRAME_PENALTY * framing(draft);
         let has_a_choice = matches!(best.0.choices.form, ExchangeForm::Flat | ExchangeForm::Nested)
             && framing(&best.0) > LEAST_SHARE_OF_FRAMES * best.1.1.seconds;
         let mut untried = if has_a_choice { vec![1, -1] } else { Vec::new() };
