@@ -168,6 +168,7 @@ impl LeaderLink {
             match command {
                 None | Some(Command::Pong) => {}
                 Some(Command::Ping) => answer(Report::Alive),
+                Some(Command::Padding(bytes)) => answer(Report::Padding(bytes)),
                 Some(Command::Masters(masters)) => self.learn(masters),
                 Some(command) => {
                     if let Command::Relax(slack) = command {
@@ -262,10 +263,9 @@ async fn speak(
                 batch.push(Report::Busy);
             }
         }
-        if batch
-            .iter()
-            .any(|report| !matches!(report, Report::Alive | Report::Busy | Report::HeardNothing(_)))
-        {
+        if batch.iter().any(|report| {
+            !matches!(report, Report::Alive | Report::Padding(_) | Report::Busy | Report::HeardNothing(_))
+        }) {
             (loop_spoke_at, busy_reports) = (Instant::now(), 0);
         } else if busy_reports == most_busy_reports && !batch.contains(&Report::Busy) {
             // Answers to pings must not hide a loop that is stuck, so they wait for it.

@@ -139,6 +139,10 @@ pub enum Probe {
     PlannedAroundAbsentShard,
     /// A plan was made from the decisions behind the last one.
     PlanWasRepaired,
+    /// A step's turn came while its next plan was being installed, so it was offered the one before.
+    OutgoingPlanOffered,
+    /// A fault, an abort or a change of holders came while a step's next plan was being installed.
+    OutgoingPlanAbandoned,
     /// A new leader went on with a plan that its machines had kept.
     PlanWasInherited,
     /// A lost machine's part of a plan went to a machine that had none.
@@ -167,6 +171,10 @@ pub enum Probe {
     TaskWasSuspected,
     /// A slow machine's shard made its standby its home.
     StragglerHandedOver,
+    /// A shard's home moved off a machine whose lateness kept holding steps up.
+    ShardLeftLateMachine,
+    /// An idle machine answered promptly, and was not taken back because its link was still thin.
+    LinkProvedThin,
     /// A hand-over, or a way round a link, made steps slower and was given up.
     RemedyWasUndone,
     /// Plans were told to go round a link that was slow or kept failing.

@@ -152,6 +152,9 @@ pub enum StreamMessage {
         /// There are several if the later ones brought nothing, since the sender may never have heard of those.
         #[serde(default)]
         resumes: Vec<(StreamId, usize)>,
+        /// As in the leader's order for the pass.
+        #[serde(default)]
+        is_urgent: bool,
     },
     /// The parts of a [`stepwise_shard::RowBatch`].
     Piece {

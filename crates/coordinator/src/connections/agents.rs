@@ -69,6 +69,7 @@ impl Coordinator {
                     self.note_growth(machine);
                 }
             }
+            Report::Padding(_) => {}
             Report::Busy => self.cx.pong(machine),
             Report::HeardNothing(length) => self.cx.note_unheard(machine, length),
             Report::LinkBroke(peer) => {

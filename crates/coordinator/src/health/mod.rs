@@ -7,6 +7,7 @@
 //! pace of the steps has the last word (`trials`). Steps go on without the copies on a machine that hardly runs (`stutters`).
 
 mod congestion;
+mod link_test;
 mod links;
 mod outages;
 mod penalty;
@@ -26,6 +27,7 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_trace::lag::CRAWLING_LAG;
 
 use self::congestion::Congestion;
+use self::link_test::LinkTest;
 use self::links::{Link, Links};
 use self::outages::Outages;
 use self::pings::Pings;
@@ -59,6 +61,7 @@ pub(super) struct Health {
     probation: Probation<MachineId>,
     stragglers: Stragglers,
     stutters: Stutters,
+    link_test: Option<LinkTest>,
     links: Links,
     trials: Trials,
     /// What traces have shown since the last review.
@@ -123,6 +126,11 @@ impl Health {
     /// Whether a machine's shards should move to others, because there is no way round its failing links.
     pub fn is_evacuated(&self, machine: MachineId) -> bool {
         self.links.evacuated() == Some(machine)
+    }
+
+    /// Whether a machine's shards should move to others, because steps go on losing time to its lateness.
+    pub fn holds_steps_up(&self, machine: MachineId) -> bool {
+        self.trials.calls_for_a_move(Subject::Machine(machine))
     }
 
     /// Whether a machine is too slow even for standbys, which every commit waits for.

@@ -118,12 +118,25 @@ impl Stragglers {
         self.verdicts
     }
 
-    /// Takes in all that stands out now, in a cluster of so many machines. Returns whether any machine has been taken back.
+    /// Those that have served their penalties, and are not among what stands out now.
+    pub fn recovered(&self, findings: &[Finding], now: Duration) -> Vec<Finding> {
+        let served = self.current.values().filter(|(_, until)| *until <= now).map(|&(finding, _)| finding);
+        served.filter(|served| findings.iter().all(|it| it.machine != served.machine)).collect()
+    }
+
+    pub fn take_back(&mut self, machine: MachineId) {
+        self.current.remove(&machine);
+        self.crawling.remove(&machine);
+    }
+
+    pub fn keep_until(&mut self, machine: MachineId, time: Duration) {
+        self.current.entry(machine).and_modify(|(_, until)| *until = time);
+    }
+
+    /// Takes in all that stands out now, in a cluster of so many machines. Returns whether any machine has made way for a later one.
     pub fn review(&mut self, mut findings: Vec<Finding>, machines: usize, now: Duration) -> bool {
         findings.sort_by_key(|finding| std::cmp::Reverse(finding.lag));
-        let has_recovered = |machine: &MachineId| findings.iter().all(|finding| finding.machine != *machine);
-        let mut taken_back =
-            self.current.extract_if(.., |it, (_, until)| *until <= now && has_recovered(it)).count();
+        let mut taken_back = 0;
         self.penalties.retain(|_, penalty| !penalty.is_forgiven(now));
         for &finding in &findings {
             if let Some((worst, _)) = self.current.get_mut(&finding.machine) {
@@ -188,7 +201,9 @@ mod tests {
         for second in 0..200 {
             let is_slow = (10..40).contains(&second) || second == 100;
             let findings = among(10, |machine| if machine == 3 && is_slow { 50 } else { 0 });
-            stragglers.review(findings, 10, Duration::from_secs(second));
+            let now = Duration::from_secs(second);
+            stragglers.recovered(&findings, now).iter().for_each(|it| stragglers.take_back(it.machine));
+            stragglers.review(findings, 10, now);
             out.extend(stragglers.get(MachineId(3)).map(|_| second));
         }
         assert_eq!(out, Vec::from_iter((10..40).chain(100..130)));

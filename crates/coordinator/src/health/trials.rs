@@ -21,6 +21,8 @@ const SLOWED: f64 = 1.4;
 pub const MOST_LAGS_A_STEP: f64 = 5.0;
 /// A remedy that can do harm is tried once steps have lost this much time, in windows that were all slow.
 const COST_OF_A_MISTAKE: Duration = Duration::from_secs(1);
+/// A late machine's shards move away once steps have lost this much time in the same way, and no hand-over has ended that.
+const COST_OF_A_MOVE: Duration = Duration::from_secs(4);
 /// A remedy is judged by the best of this many windows of steps.
 const TRIAL_WINDOWS: u32 = 4;
 /// A remedy is undone if steps are slower with it by more than this factor.
@@ -85,6 +87,7 @@ struct Case {
     accounts: BTreeMap<StepId, Account>,
     has_taken_over: bool,
     has_slowed_steps: bool,
+    is_worth_a_move: bool,
     has_failed_trial: bool,
 }
 
@@ -122,6 +125,11 @@ impl Trials {
     /// Whether steps have lost enough time beside the subject to justify its remedy.
     pub fn has_slowed_steps(&self, subject: Subject) -> bool {
         self.cases.get(&subject).is_some_and(|case| case.has_slowed_steps)
+    }
+
+    /// Whether they have lost enough to justify moving its shards, and have not done worse for that.
+    pub fn calls_for_a_move(&self, subject: Subject) -> bool {
+        self.cases.get(&subject).is_some_and(|case| case.is_worth_a_move)
     }
 
     /// Whether steps have been found to do better without the remedy.
@@ -215,6 +223,7 @@ impl Trials {
             accounts: paces.into_iter().filter_map(account).collect(),
             has_taken_over: taken_over_at.is_some(),
             has_slowed_steps: false,
+            is_worth_a_move: false,
             has_failed_trial: false,
         }
     }
@@ -233,6 +242,9 @@ impl Case {
         let has_slowed = does_lag_matter && sample.seconds > SLOWED * usual && 2.0 * excess >= lag;
         account.lost_seconds =
             if has_slowed { account.lost_seconds + excess * f64::from(sample.steps) } else { 0.0 };
+        // A hand-over that has just become due goes first.
+        self.is_worth_a_move |=
+            account.lost_seconds >= COST_OF_A_MOVE.as_secs_f64() && !matches!(self.stage, Stage::Watched);
         if account.lost_seconds >= COST_OF_A_MISTAKE.as_secs_f64() {
             self.has_slowed_steps = true;
             if matches!(self.stage, Stage::Watched | Stage::Due(_)) {
@@ -253,6 +265,7 @@ impl Case {
             return;
         }
         if comparison.best_seconds <= TRIAL_MARGIN * comparison.old_seconds {
+            self.accounts.values_mut().for_each(|account| account.lost_seconds = 0.0);
             self.stage = Stage::Kept;
             return;
         }
@@ -261,7 +274,7 @@ impl Case {
         // It is tried again only if steps become clearly slower than they were when it was tried this time.
         let account = |it: &Comparison| Account { usual_seconds: it.old_seconds, lost_seconds: 0.0 };
         self.accounts = comparisons.iter().map(|(&step, it)| (step, account(it))).collect();
-        self.has_failed_trial = true;
+        (self.has_failed_trial, self.is_worth_a_move) = (true, false);
         self.stage = Stage::Watched;
     }
 }

@@ -8,8 +8,9 @@ use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::{Command, Liveness};
 use stepwise_protocol::coverage::Probe;
 
+use super::link_test::{LinkTest, PADDING_BYTES, RETEST_AFTER};
 use super::stragglers::{Finding, Symptom, outliers, worth_leaving};
-use super::{FLAPS, PATIENCE, PATIENCE_IN_CONGESTION};
+use super::{FLAPS, Health, PATIENCE, PATIENCE_IN_CONGESTION};
 use crate::cluster::faults::Suspect;
 use crate::cluster::members::SilentTask;
 use crate::context::Context;
@@ -151,6 +152,7 @@ impl Context {
     pub fn note_ping_answered(&mut self, machine: MachineId) -> bool {
         let (health, now) = (&mut self.health, self.now);
         let round_trip = health.pings.answered(machine, now);
+        health.link_test.iter_mut().for_each(|test| test.note_answer(machine, now));
         if round_trip.is_some_and(|round_trip| round_trip >= health.congestion_patience(now)) {
             health.outages.note_machine(machine, now);
         }
@@ -254,6 +256,10 @@ impl Context {
             if self.chores.is_empty() && self.out.is_durable(self.out.position()) {
                 self.members.relays.stop_watching(machine);
             }
+            if self.health.link_test.as_mut().is_some_and(|test| test.note_ping(machine, self.now)) {
+                self.health.pings.note_bulk(machine);
+                self.command_at_once(machine, Command::Padding(vec![0; PADDING_BYTES]));
+            }
             self.command_at_once(machine, Command::Ping);
         }
     }
@@ -346,7 +352,8 @@ impl Context {
                 || health.probation.has_failed(it.machine, it.lag, connected.len())
         });
         let signs = findings.iter().filter_map(|finding| health.sign_of_stutter(finding)).collect();
-        let has_taken_back = health.stragglers.review(findings, connected.len(), now);
+        let has_taken_back = health.take_back_recovered(&findings, works, now)
+            | health.stragglers.review(findings, connected.len(), now);
         health.stutters.review(signs, |machine| health.stragglers.get(machine).is_some(), now);
         self.find_slow_links(step);
         let late: Vec<_> = self.health.late_machines(&stalled).chain(self.health.links.slow()).collect();
@@ -357,5 +364,35 @@ impl Context {
             // Unlike a machine that joins, these are no sign that more are about to.
             self.members.growth += 1;
         }
+    }
+}
+
+impl Health {
+    /// Takes back the stragglers that have recovered, and says whether there were any. The link of one that answered late is tested
+    /// first, unless steps are using it.
+    fn take_back_recovered(
+        &mut self,
+        findings: &[Finding],
+        works: &BTreeMap<MachineId, Work>,
+        now: Duration,
+    ) -> bool {
+        let tested = self.link_test.as_ref().and_then(|test| Some((test.subject(), test.verdict(now)?)));
+        self.link_test.take_if(|_| tested.is_some());
+        let mut has_taken_back = false;
+        for Finding { machine, symptom, .. } in self.stragglers.recovered(findings, now) {
+            let is_in_doubt = symptom == Symptom::LateAnswers
+                && !works.contains_key(&machine)
+                && tested != Some((machine, false));
+            let reference = works.keys().rfind(|&&it| self.straggler(it).is_none()).filter(|_| is_in_doubt);
+            if Probe::LinkProvedThin.hit_if(tested == Some((machine, true))) {
+                self.stragglers.keep_until(machine, now + RETEST_AFTER);
+            } else if let Some(&reference) = reference {
+                self.link_test.get_or_insert_with(|| LinkTest::new(machine, reference, now));
+            } else {
+                self.stragglers.take_back(machine);
+                has_taken_back = true;
+            }
+        }
+        has_taken_back
     }
 }

@@ -8,6 +8,7 @@ use stepwise_planner::{Plan, Precedent};
 use stepwise_program::{MachineId, Program, TaskId};
 use stepwise_protocol::client::Explanation;
 use stepwise_protocol::control::{Command, Install, InstalledPart};
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{PlanId, WorkspaceId};
 
 use super::Plans;
@@ -63,6 +64,8 @@ pub(super) struct PlanEntry {
     /// Whether no plan has left room for the values that its writes replace.
     pub(super) may_spill: bool,
     pub(super) installation: Option<Installation>,
+    /// The plan before that one, on which steps are launched until it is ready. It is among the retired ones.
+    pub(super) outgoing: Option<Arc<Route>>,
     /// What the machines already have, from which they can make their parts of its next installation.
     pub(super) base: Option<Base>,
     pub(super) blocker: Option<Blocker>,
@@ -83,6 +86,7 @@ impl PlanEntry {
             shortfalls: Shortfalls::default(),
             may_spill: false,
             installation: None,
+            outgoing: None,
             base: None,
             blocker: None,
             wanted_at: now,
@@ -244,13 +248,29 @@ impl Plans {
 
     pub(super) fn retire(&mut self, fingerprint: Fingerprint) {
         let entry = self.entry(fingerprint);
-        entry.base = None;
+        (entry.base, entry.outgoing) = (None, None);
         let installation = entry.installation.take();
         self.retired.extend(installation.map(|installation| installation.route));
     }
 
+    /// Retires a plan that still works. Steps are launched on it until the next is ready, so the change costs them no pause.
+    pub(super) fn phase_out(&mut self, fingerprint: Fingerprint) {
+        let entry = self.entry(fingerprint);
+        let outgoing = entry.route().filter(|_| entry.is_ready()).cloned().or(entry.outgoing.take());
+        self.retire(fingerprint);
+        self.entry(fingerprint).outgoing = outgoing;
+    }
+
+    /// Rule: no step is launched on an outgoing plan after anything that would have had a plan in use looked at again.
+    fn abandon_outgoing(&mut self) {
+        for entry in self.entries.values_mut() {
+            Probe::OutgoingPlanAbandoned.hit_if(entry.outgoing.take().is_some());
+        }
+    }
+
     /// Has each plan's machines and shards looked at again before its next launch.
     pub fn check_readiness_again(&mut self) {
+        self.abandon_outgoing();
         let installations = self.entries.values_mut().filter_map(|entry| entry.installation.as_mut());
         installations.for_each(|installation| installation.ready = false);
     }
@@ -258,6 +278,7 @@ impl Plans {
     /// Retires the installations that a fault has spoilt. Their layouts may do again once it is over.
     pub fn note_fault(&mut self, cx: &mut Context, fault: Fault) {
         self.first_values.interrupt(cx, fault);
+        self.abandon_outgoing();
         for entry in self.entries.values_mut() {
             let (Some(layout), Some(route)) = (&entry.layout, entry.route()) else { continue };
             let is_spoilt = match fault {
@@ -277,6 +298,7 @@ impl Plans {
 
     /// Retires the plans whose variables have been dropped, cut or moved. A large one whose shards have only moved is kept, to be patched.
     pub fn check_variables(&mut self, cx: &Context) {
+        self.abandon_outgoing();
         let metadata = cx.metadata(self.id);
         for entry in self.entries.values_mut() {
             (entry.refusal, entry.tuning.trial) = (None, None);

@@ -295,7 +295,7 @@ impl Plans {
         }
         (entry.layout, entry.outdated, entry.refusal) = (Some(layout), None, None);
         if !is_same {
-            self.retire(fingerprint);
+            self.phase_out(fingerprint);
         }
     }
 

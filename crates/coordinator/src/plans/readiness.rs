@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stepwise_graph::GraphError;
 use stepwise_protocol::client::Error;
+use stepwise_protocol::coverage::Probe;
 
 use super::Plans;
 use super::installation::Installation;
@@ -19,6 +20,28 @@ use crate::wait::Wait;
 impl Plans {
     /// Does whatever is next towards being able to launch a step, and says how to once it can be.
     pub fn prepare(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        budget: Budget,
+        fingerprint: Fingerprint,
+    ) -> Result<Arc<Route>, Wait> {
+        let outcome = self.prepare_newest(cx, shards, budget, fingerprint);
+        let entry = self.entry(fingerprint);
+        entry.outgoing.take_if(|_| !matches!(outcome, Err(Wait::Busy)));
+        Probe::OutgoingPlanOffered.hit_if(entry.outgoing.is_some());
+        entry.outgoing.clone().map_or(outcome, Ok)
+    }
+
+    /// Installs the plans that are to replace others, even if no step is waiting to be launched.
+    pub fn complete_changes(&mut self, cx: &mut Context, shards: &mut Shards, budget: Budget) {
+        let changing = self.entries.iter().filter(|(_, entry)| entry.outgoing.is_some());
+        for step in Vec::from_iter(changing.map(|(&step, _)| step)) {
+            let _ = self.prepare(cx, shards, budget, step);
+        }
+    }
+
+    fn prepare_newest(
         &mut self,
         cx: &mut Context,
         shards: &mut Shards,

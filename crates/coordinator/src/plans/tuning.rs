@@ -269,7 +269,7 @@ impl Plans {
             tuning.searched_lateness = old.plan.forecast.lateness;
             entry.precedent = entry.precedent.take().map(|_| (old.plan.precedent.clone(), old.growth));
             entry.layout = Some(old);
-            self.retire(fingerprint);
+            self.phase_out(fingerprint);
         } else if can_review && (tuning.pace.is_review_due() || is_review_wanted) {
             (tuning.pace.reviewed_at, tuning.pace.reviewed_seconds) =
                 (tuning.pace.windows, tuning.pace.seconds);

@@ -123,7 +123,11 @@ impl Shards {
             self.moves.is_shifting(shard, stream.to)
                 && !self.reconciler.levelling.contains(&(shard, stream.to))
         };
-        let is_slow = |machine: MachineId| cx.health.is_crawling(machine) || cx.health.is_evacuated(machine);
+        let is_slow = |machine: MachineId| {
+            cx.health.is_crawling(machine)
+                || cx.health.is_evacuated(machine)
+                || cx.health.holds_steps_up(machine)
+        };
         let entry = cx.metadata(self.id).catalog.get(&shard.variable);
         stream.danger == Danger::Slight
             && !self.moves.is_asked(shard, stream.to)

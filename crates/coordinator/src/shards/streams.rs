@@ -477,6 +477,7 @@ impl Shards {
             shape,
             first_row: rows.start,
             is_last: self.streams.phase == Phase::Sealing,
+            is_urgent: cx.health.holds_steps_up(stream.from.machine),
         };
         let chore =
             self.give_chore(cx, stream.to, (shard, entry.version_of(shard.index)), |_| Chore::Copy(pass));

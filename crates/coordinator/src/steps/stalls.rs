@@ -89,13 +89,17 @@ impl Steps {
             // Steps that have gone on committing show that it is there.
             waited.is_some_and(|waited| !plan.is_ready || 2 * waited >= silence)
         });
-        let mut attempts = self
-            .order
-            .attempts()
-            .filter(|attempt| attempt.route.depends_on(suspect) && attempt.outcome.is_none());
-        let is_cheap = attempts
-            .all(|attempt| cx.now - attempt.launched.max(self.committed_at) <= SHARE_OF_WORK * silence);
-        is_stalled && is_cheap
+        let attempts = || {
+            self.order
+                .attempts()
+                .filter(|attempt| attempt.route.depends_on(suspect) && attempt.outcome.is_none())
+        };
+        let waited = |attempt: &Attempt| cx.now - attempt.launched.max(self.committed_at);
+        // The next plan may do without it, and its steps follow these.
+        let holds_up_a_change = attempts().any(|attempt| {
+            2 * waited(attempt) >= silence && plans.installed().all(|it| it.route.plan != attempt.route.plan)
+        });
+        (is_stalled || holds_up_a_change) && attempts().all(|it| waited(it) <= SHARE_OF_WORK * silence)
     }
 
     /// Whether a step that has this plan is running, or is its session's next.

@@ -6,7 +6,8 @@ use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Move, Request};
 use stepwise_protocol::control::{Chore, ChoreOrder, Health, Report, SlowLink};
 use stepwise_protocol::coverage::{Probe, take_hits};
-use stepwise_protocol::{ShardId, VariableId};
+use stepwise_protocol::step::Launch;
+use stepwise_protocol::{PlanId, ShardId, VariableId};
 
 use super::health::{avoided, holders, millis, training_in};
 use super::stalls::gather;
@@ -201,6 +202,89 @@ fn a_machine_that_is_late_for_having_taken_over_shards_does_not_hand_them_on() {
     // If they slow down from there, it is the machine's own doing.
     (0..32).for_each(|_| job.step(450, &[0]));
     assert_eq!(job.places(), [[3, 0], [0, 1]]);
+}
+
+#[test]
+fn shards_leave_a_late_machine_that_goes_on_holding_the_steps_up() {
+    for copies in [1, 2] {
+        let mut job = Job::new(3, copies);
+        job.run_calmly(64, 150);
+        for _ in 0..200 {
+            let has_copies = job.machines_with_copies().contains(&PARAMETER);
+            job.step(if has_copies { 450 } else { 150 }, &[PARAMETER]);
+            assert!(job.places().iter().all(|it| it.len() >= copies as usize && !it.contains(&COMPUTE)));
+        }
+        assert!(!job.machines_with_copies().contains(&PARAMETER), "{:?}", job.places());
+    }
+}
+
+#[test]
+fn an_only_copy_stays_on_a_late_machine_that_costs_the_steps_little() {
+    for (steps, step_ms) in [(200, 150), (16, 300)] {
+        let mut job = Job::new(3, 1);
+        job.run_calmly(15 + 16 * 4, 150);
+        assert_eq!(job.run_late(steps, step_ms, step_ms), [true]);
+        assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-0"]);
+    }
+}
+
+#[test]
+fn an_idle_machine_is_taken_back_only_once_its_link_is_wide_again() {
+    let mut job = Job::new(3, 1);
+    job.run_calmly(64, 150);
+    assert_eq!(job.run_late(64, 450, 150), [true, false]);
+    job.world.agents[PARAMETER].has_thin_link = true;
+    take_hits();
+    for _ in 0..400 {
+        job.run_calmly(1, 150);
+        if std::mem::take(&mut job.world.agents[PARAMETER].is_behind_padding) {
+            job.world.pass(millis(100));
+            job.world.report(PARAMETER, Report::Alive);
+        }
+        assert_eq!(avoided(&mut job.world, &mut job.client), ["machine-0"]);
+    }
+    assert!(take_hits().count(Probe::LinkProvedThin) > 5);
+    job.world.agents[PARAMETER].has_thin_link = false;
+    job.run_calmly(30, 150);
+    assert!(avoided(&mut job.world, &mut job.client).is_empty());
+}
+
+/// A job whose next plan goes round a link, and which one machine is slow to install.
+fn job_between_plans() -> (Job, PlanId) {
+    let mut job = Job::new(2, 2);
+    job.run_calmly(8, 150);
+    let old = *job.world.agents[PARAMETER].plans.first().unwrap();
+    job.world.agents[COMPUTE].is_slow_to_install = true;
+    (0..3).for_each(|_| job.stall_links(0, &[1]));
+    assert_eq!(job.world.agents[PARAMETER].plans.len(), 2);
+    (job, old)
+}
+
+fn next_launches(job: &mut Job, key: &str) -> Vec<Launch> {
+    job.world.submit(&mut job.client, key);
+    job.world.pass(millis(100));
+    job.world.take_launches()
+}
+
+#[test]
+fn steps_go_on_with_the_old_plan_until_the_new_one_is_installed_and_no_epoch_ends() {
+    let (mut job, old) = job_between_plans();
+    let [before] = &next_launches(&mut job, "before")[..] else { panic!() };
+    let new = *job.world.agents[PARAMETER].plans.last().unwrap();
+    job.world.report(COMPUTE, Report::Installed(new));
+    let [after] = &next_launches(&mut job, "after")[..] else { panic!() };
+    assert_eq!((before.plan, after.plan, before.key.epoch), (old, new, after.key.epoch));
+    [before, after].into_iter().for_each(|launch| job.world.stage(launch));
+    job.world.pass(millis(200));
+    assert_eq!(job.world.agents[PARAMETER].plans, [new].into());
+}
+
+#[test]
+fn the_old_plan_is_not_used_after_a_fault() {
+    let (mut job, old) = job_between_plans();
+    job.world.restart_task(PARAMETER);
+    assert!(next_launches(&mut job, "after").iter().all(|launch| launch.plan != old));
+    assert!(!job.world.agents[PARAMETER].plans.contains(&old));
 }
 
 #[test]

@@ -168,6 +168,8 @@ impl Workspace {
         self.review_usage(cx);
         self.share_store(cx);
         self.plans.leave_unfit_machines(cx, &self.shards, self.budget(), |step| self.steps.is_awaiting(step));
+        let budget = self.budget();
+        self.plans.complete_changes(cx, &mut self.shards, budget);
         self.steps.spread_watermark(cx, &self.shards, &self.snapshots);
         self.appoint_witnesses(cx);
         self.retry_listings(cx);

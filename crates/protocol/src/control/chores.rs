@@ -159,6 +159,9 @@ pub struct Pass {
     /// Whether the shard stores only the rows that are not blank.
     #[serde(default)]
     pub is_sparse: bool,
+    /// Whether steps are held up until the copy is made, so that it gives way to none of them.
+    #[serde(default)]
+    pub is_urgent: bool,
 }
 
 /// Where a variable's first value comes from.

@@ -31,6 +31,8 @@ pub enum Command {
     PongMembers(Vec<MachineId>),
     /// Asks for a [`Report::Alive`](super::Report::Alive) at once, however busy the agent is.
     Ping,
+    /// Asks for these bytes back in a [`Report::Padding`](super::Report::Padding), so that the next ping shows how wide the link is.
+    Padding(Vec<u8>),
     /// Says how often to be heard from, and how long to wait. It follows a welcome, and the cluster's growth.
     Relax(crate::Slack),
     /// Drops a workspace's uncommitted work. Answered by [`Report::Entered`](super::Report::Entered), and by a [`Report::Holding`](super::Report::Holding)

@@ -57,6 +57,8 @@ pub enum Report {
     SentAt(stepwise_trace::lateness::Stamp),
     /// Answers a [`Command::Ping`](super::Command::Ping).
     Alive,
+    /// Answers a [`Command::Padding`](super::Command::Padding).
+    Padding(Vec<u8>),
     /// Stands in for a heartbeat that is late because the agent's loop is busy. It is answered like one.
     Busy,
     /// Not a byte had come from the leader for this long. It precedes the answer to whatever has come now.

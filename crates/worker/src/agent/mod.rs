@@ -269,6 +269,7 @@ impl Agent {
     pub fn command(&mut self, command: Command) {
         match command {
             Command::Ping => self.outputs.push(AgentOutput::Leader(Report::Alive)),
+            Command::Padding(bytes) => self.outputs.push(AgentOutput::Leader(Report::Padding(bytes))),
             Command::ForgetKeptPlans(workspace) => self.kept_plans.forget(workspace),
             Command::Relay(role) => self.relaying.assume(role),
             Command::PongMembers(members) => self

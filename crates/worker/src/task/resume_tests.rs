@@ -67,6 +67,7 @@ impl Ends {
         }
         let (stream, shape) = (StreamId(self.stream), vec![ROWS]);
         let pass = Pass {
+            is_urgent: false,
             stream,
             from: TASK,
             dtype: DType::I64,

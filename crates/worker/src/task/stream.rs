@@ -47,6 +47,7 @@ pub(super) struct Streams {
 
 #[derive(Default)]
 struct Outgoing {
+    is_urgent: bool,
     next_row: usize,
     sent: usize,
     /// The size of each piece that is on its way.
@@ -231,7 +232,8 @@ impl Streams {
         shards: &mut Shards,
         (now, most_bytes): (Duration, usize),
     ) -> Vec<TaskOutput> {
-        let StreamMessage::Ask { stream, shard, begins_pass, opens, base, resumes } = message else {
+        let StreamMessage::Ask { stream, shard, begins_pass, opens, base, resumes, is_urgent } = message
+        else {
             return Vec::from_iter(self.receive(message, shards));
         };
         // The receiver has yet to hear that it is over, and no leader would close it again.
@@ -240,7 +242,7 @@ impl Streams {
         }
         if begins_pass {
             self.stop_sending(stream);
-            self.outgoing.insert(stream, Outgoing::default());
+            self.outgoing.insert(stream, Outgoing { is_urgent, ..Outgoing::default() });
         }
         let Some(outgoing) = self.outgoing.get_mut(&stream) else { return Vec::new() };
         if let Some(bytes) = outgoing.in_flight.pop_front() {
@@ -289,7 +291,7 @@ impl Streams {
             let is_rescue = self.has_notice;
             let piece = StreamMessage::Piece { stream, tensors, number, ends_pass, exact, is_rescue };
             let send = TaskOutput::Agent(FromTask::Stream(to, piece));
-            let gives_way = is_of_first_pass && !self.has_notice;
+            let gives_way = is_of_first_pass && !self.has_notice && !outgoing.is_urgent;
             pieces.push(if gives_way { TaskOutput::Bulk(Box::new(send)) } else { send });
             outgoing.sent += 1;
             outgoing.in_flight.push_back(bytes);
@@ -374,7 +376,7 @@ impl Streams {
 
 impl Incoming {
     fn ask(&self, opens: bool) -> FromTask {
-        let Pass { stream, from, .. } = self.pass.0;
+        let Pass { stream, from, is_urgent, .. } = self.pass.0;
         FromTask::Stream(
             from,
             StreamMessage::Ask {
@@ -384,6 +386,7 @@ impl Incoming {
                 opens,
                 base: self.base,
                 resumes: self.resumes.clone(),
+                is_urgent,
             },
         )
     }
@@ -452,6 +455,7 @@ mod tests {
             first_row: 0,
             is_last: true,
             is_sparse: false,
+            is_urgent: false,
         };
         let mut link = VecDeque::from([ends[1].begin_pass(shard, (pass, ChoreId(1), version), (None, None))]);
         while let Some(output) = link.remove(link.len() / 2) {
@@ -490,6 +494,7 @@ mod tests {
                 opens: false,
                 base: None,
                 resumes: Vec::new(),
+                is_urgent: false,
             };
             streams.hear(TaskId { machine: MachineId(0), index: 0 }, arrived, &mut shards, (now, 1 << 16));
             (

@@ -23,7 +23,7 @@ pub(super) struct Site<'a> {
     pub is_exposed: bool,
     /// Whether it is too slow even for a standby.
     pub is_crawling: bool,
-    /// Whether there is no way round its failing links.
+    /// Whether steps keep losing time to it: it is late, or there is no way round its failing links.
     pub is_evacuated: bool,
 }
 
@@ -63,7 +63,7 @@ pub(super) struct Layout<'a, F> {
 }
 
 impl<'s, F: Fn(TaskId) -> Site<'s>> Layout<'_, F> {
-    /// The flaws of these holders, which are on different machines. A slow home has none, since it hands over first.
+    /// The flaws of these holders, which are on different machines. A crawling home has none at first, since it may hand over.
     pub fn flaws(&self, holders: &[TaskId]) -> Flaws {
         let mut flaws = Flaws { missing: self.copies.saturating_sub(holders.len()), ..Flaws::default() };
         let mut first_zone = None;

@@ -197,6 +197,10 @@ impl World {
             }
             Command::Remember(memo) => self.agents[machine].memo = Some(memo),
             Command::GrantUpload(grant) => _ = self.agents[machine].leases.insert(grant.id, grant.lease),
+            Command::Padding(_) => {
+                self.agents[machine].is_behind_padding = self.agents[machine].has_thin_link
+            }
+            Command::Ping if self.agents[machine].is_behind_padding => {}
             Command::Ping => self.queue_report(machine, Report::Alive),
             Command::ForgetWorkspace(workspace) => {
                 self.agents[machine].change_counts.remove(&workspace);
@@ -204,7 +208,9 @@ impl World {
             Command::Uninstall(_, plan) => _ = self.agents[machine].plans.remove(&plan),
             Command::Install(install) => {
                 self.agents[machine].plans.insert(install.id);
-                self.queue_report(machine, Report::Installed(install.id));
+                if !self.agents[machine].is_slow_to_install {
+                    self.queue_report(machine, Report::Installed(install.id));
+                }
                 let mut part =
                     MachinePlan { peers: self.agents[machine].peers.clone(), ..MachinePlan::default() };
                 match install.plan {

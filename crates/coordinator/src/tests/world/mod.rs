@@ -60,6 +60,11 @@ pub struct Agent {
     pub is_overdue: bool,
     /// Its task never says which shards it holds in a new epoch.
     pub is_slow_to_enter: bool,
+    /// It never says that it has a plan.
+    pub is_slow_to_install: bool,
+    /// It leaves the test to answer a ping that is behind padding.
+    pub has_thin_link: bool,
+    pub is_behind_padding: bool,
     /// What it has seen of its own halts.
     pub downtime: Downtime,
     /// The last lease that it was given for each upload.
