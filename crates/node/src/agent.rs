@@ -16,6 +16,7 @@ use stepwise_worker::{Agent, AgentOutput, LONGEST_DEFERRAL, PeerMessage, SendQue
 use tokio::sync::{mpsc, watch};
 
 use super::children::Children;
+use super::core_log::CoreLog;
 use super::delays::DelayLog;
 use super::halts::HaltWatch;
 use super::home_core::{HomeChooser, HomeCore};
@@ -25,8 +26,8 @@ use super::leader::{
 use super::names::Resolver;
 use super::notice::Notice;
 use super::side_links::{SideEvent, SideLinks};
-use super::steal::StealWatch;
 use super::upload_server::UploadServer;
+use super::wakes::WakeWatch;
 use super::{AgentConfig, Forks, TICK, WorkerError, host, new_incarnation};
 
 /// An agent sends a heartbeat, or restarts tasks that have ended, once in this many ticks times the cluster's slack.
@@ -74,7 +75,8 @@ struct AgentProcess {
     slack: Slack,
     delays: DelayLog,
     halts: HaltWatch,
-    steal: StealWatch,
+    wakes: WakeWatch,
+    cores: CoreLog,
     home: HomeCore,
     home_chooser: HomeChooser,
     notice: Notice,
@@ -124,7 +126,7 @@ impl AgentProcess {
         });
         let resolver = Resolver::new(waker.clone());
         let ringer = waker.clone();
-        let spawner = super::threads::spawner(None, |_| {}, move || ringer.wake_by_ref());
+        let spawner = super::threads::spawner(None, |_, _| {}, move || ringer.wake_by_ref());
         let relayed_answers = watch::Sender::new(());
         let leader_events =
             leader::start(masters, security, join.subscribe(), relayed_answers.subscribe(), waker)?;
@@ -157,7 +159,8 @@ impl AgentProcess {
             slack: Slack::NONE,
             delays: DelayLog::new(task_count, next_tick),
             halts: HaltWatch::default(),
-            steal: StealWatch::default(),
+            wakes: WakeWatch::start()?,
+            cores: CoreLog::default(),
             home: HomeCore::default(),
             home_chooser: HomeChooser::default(),
             notice,
@@ -369,7 +372,7 @@ impl AgentProcess {
                     if let Report::Timeline(_, _, timeline) = &mut report
                         && matches!(timeline.place, Place::Agent(_))
                     {
-                        timeline.cores = self.steal.ticks_during(timeline);
+                        timeline.cores = self.cores.ticks_during(timeline);
                     }
                     if let Report::Backlog(_, backlog) = report
                         && self.notice.note_backlog(backlog)
@@ -477,6 +480,7 @@ impl AgentProcess {
         let (health, round_trips) = (health(&self.children, &self.mesh), self.agent.take_round_trips());
         self.join
             .send_modify(|join| (join.health, join.workspaces) = (health.clone(), self.agent.workspaces()));
+        self.cores.update();
         let delays = self.delays.take(Instant::now());
         let stalled = self.mesh.take_stalled().into_iter().map(MachineId).collect();
         let silences =
@@ -490,7 +494,7 @@ impl AgentProcess {
             stalled,
             silences,
             is_halting,
-            stolen_share: self.steal.share(),
+            wake_delay: self.wakes.delay(),
             round_trips,
             delays,
             ..health
@@ -524,7 +528,7 @@ fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
         stalled: Vec::new(),
         silences: Vec::new(),
         is_halting: false,
-        stolen_share: 0.0,
+        wake_delay: Duration::ZERO,
         slow_link: None,
         round_trips: Vec::new(),
         delays: Vec::new(),

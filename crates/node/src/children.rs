@@ -19,6 +19,7 @@ use stepwise_worker::{Activity, FromTask, ToTask, Watchdog};
 
 use super::host::ThreadTimes;
 use super::task::Setup;
+use super::timesheet;
 use super::{Forks, Invocation, host, new_incarnation};
 
 /// Regions beyond one a task. A dead task's stays in use until the steps that borrow from it are dropped.
@@ -310,6 +311,7 @@ impl Children {
             is_overdue: watchdog.is_overdue() || child.is_halting,
             busy_seconds: self.pool.segment().heartbeat(child.region).busy_nanoseconds.load(Relaxed) as f64
                 / 1e9,
+            worked: timesheet::read(self.pool.segment().heartbeat(child.region)),
         };
         let absent = || TaskHealth { liveness: Liveness::Frozen, ..TaskHealth::default() };
         let tasks = self.living.iter().zip(&self.watchdogs);

@@ -41,9 +41,14 @@ impl ThreadTimes {
         self.read(|figures| figures.split(' ').next()?.parse().ok()).unwrap_or(0)
     }
 
-    /// The time that it has run or waited for a core, unless the system does not tell. It must be the calling thread.
+    /// The time that it has waited for a core, unless the system does not tell.
+    pub fn waited_time(&self) -> Option<Duration> {
+        self.read(waited_nanos).map(Duration::from_nanos)
+    }
+
+    /// The same, with the time that it has run. It must be the calling thread.
     pub fn runnable_time(&self) -> Option<Duration> {
-        Some(Duration::from_nanos(self.read(waited_nanos)?) + processor_time())
+        Some(self.waited_time()? + processor_time())
     }
 }
 

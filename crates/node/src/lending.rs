@@ -4,6 +4,8 @@
 //! one kernel to the next, and leaves as soon as a task needs a core.
 //! Other programs' threads are not counted, so one that has had to wait for its core rests for a while.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -38,6 +40,8 @@ pub(super) struct Helpers {
     busy: BusyCores,
     /// The task's index.
     position: usize,
+    /// The nanoseconds that they have worked for, since that was last taken.
+    worked: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -70,7 +74,7 @@ struct Errand {
 impl Helpers {
     /// Lets the kernels of the task's main thread borrow, which must be the caller.
     pub(super) fn new(busy: BusyCores, position: usize) -> Arc<Self> {
-        let helpers = Arc::new(Self { busy, position, state: Mutex::default() });
+        let helpers = Arc::new(Self { busy, position, worked: AtomicU64::new(0), state: Mutex::default() });
         let own = helpers.clone();
         idle_cores::lend(
             LEAST_SHARE,
@@ -101,6 +105,11 @@ impl Helpers {
         );
         work();
         idle_cores::lend(LEAST_SHARE, Box::new(|_| Vec::new()));
+    }
+
+    /// The time that they have worked for, since the last call.
+    pub(super) fn take_worked(&self) -> Duration {
+        Duration::from_nanos(self.worked.swap(0, Relaxed))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -165,8 +174,10 @@ impl Helpers {
         while may_stay() {
             match jobs.try_recv() {
                 Ok(job) => {
+                    let began = Instant::now();
                     job.run(may_stay);
                     worked_at = Instant::now();
+                    self.worked.fetch_add((worked_at - began).as_nanos() as u64, Relaxed);
                 }
                 Err(_) if worked_at.elapsed() < LONGEST_STAY => std::thread::yield_now(),
                 Err(_) => return,

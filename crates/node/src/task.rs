@@ -23,6 +23,7 @@ use super::main_thread::{MainThreadWatch, Waits};
 use super::pace::Pace;
 use super::store::{Outcome, StoreThreads};
 use super::throttle::Throttle;
+use super::timesheet::{Timesheet, note_time};
 use super::{TICK, WorkerError, luck};
 
 /// Reads that must look through a large write get one part in so many of the task's time.
@@ -134,6 +135,7 @@ struct TaskProcess {
     channel: Channel,
     /// How long it has run steps since it last slept.
     worked: Duration,
+    timesheet: Timesheet,
     segment: Arc<Segment>,
     setup: Setup,
     /// What a slow task has yet to wait, to be as slow as it was told to be.
@@ -161,10 +163,11 @@ impl TaskProcess {
         let waker = Waker::from(signals.clone());
         let (segment, ringer, region, speed) =
             (pool.segment().clone(), waker.clone(), setup.region, setup.speed);
-        let worked = move |time: Duration| {
+        let worked = move |time: Duration, waited: Duration| {
             let slowed = time.div_f64(speed.min(1.0));
             std::thread::sleep(slowed.saturating_sub(time));
             segment.heartbeat(region).busy_nanoseconds.fetch_add(slowed.as_nanos() as u64, Relaxed);
+            note_time(segment.heartbeat(region), slowed, slowed.saturating_sub(waited));
         };
         let (index, tasks) = setup.position;
         let wake_core = WakeCore::of(index, tasks);
@@ -189,6 +192,7 @@ impl TaskProcess {
             segment: pool.segment().clone(),
             channel: Channel::to_agent(pool, setup.channel),
             worked: Duration::ZERO,
+            timesheet: Timesheet::new(),
             wake_core,
             home: HomeCore::default(),
             helpers,
@@ -364,6 +368,8 @@ impl TaskProcess {
                     let now = Instant::now();
                     self.pace.note_step_ended(now);
                     self.bulk.note_step_ended(now);
+                    let borrowed = || self.helpers.as_ref().map_or(Duration::ZERO, |it| it.take_worked());
+                    self.timesheet.note_step(self.segment.heartbeat(self.setup.region), borrowed, now);
                 }
                 self.channel.queue(message);
             }
@@ -405,6 +411,7 @@ impl TaskProcess {
             }
         }
         self.worked += worked;
+        self.timesheet.note_work(worked);
         self.segment
             .heartbeat(self.setup.region)
             .busy_nanoseconds

@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 
 use stepwise_worker::{Job, Spawner};
 
+use super::host::ThreadTimes;
 use super::lending::Helpers;
 
-/// After each job, `worked` is told how long it took, and then `wake` is called.
+/// After each job, `worked` is told how long it took and how much of that it waited for a core, and then `wake` is called.
 pub(super) fn spawner(
     helpers: Option<Arc<Helpers>>,
-    worked: impl Fn(Duration) + Send + Sync + 'static,
+    worked: impl Fn(Duration, Duration) + Send + Sync + 'static,
     wake: impl Fn() + Send + Sync + 'static,
 ) -> Spawner {
     let hooks = Arc::new((helpers, worked, wake));
@@ -22,11 +23,13 @@ pub(super) fn spawner(
                 set_policy(libc::SCHED_IDLE);
             }
             let (began, (helpers, worked, wake)) = (Instant::now(), &*shared);
+            let times = ThreadTimes::of_this_thread();
+            let had_waited = times.waited_time().unwrap_or_default();
             match helpers {
                 Some(helpers) if !job.is_outranked => helpers.beside_main_thread(|| job.run()),
                 _ => job.run(),
             }
-            worked(began.elapsed());
+            worked(began.elapsed(), times.waited_time().unwrap_or_default().saturating_sub(had_waited));
             drop(job);
             wake();
         };

@@ -11,8 +11,8 @@ use stepwise_graph::{Step, TaskKind};
 use stepwise_planner::{Cluster, Costs, Plan, Request, Task};
 use stepwise_program::{Action, ExchangeForm, MachineId, Place, Placer, TaskId, TaskSpec};
 
-/// The shares of their time that the hosts of a crowded cloud were seen to steal.
-const STOLEN_SHARES: [f32; 11] = [0.17, 0.01, 0.45, 0.07, 0.33, 0.03, 0.56, 0.12, 0.24, 0.40, 0.02];
+/// What steps were seen to lose to the machines of a crowded cloud.
+const LATENESS_MS: [f64; 11] = [0.43, 0.06, 1.27, 0.22, 0.83, 0.13, 1.89, 0.33, 0.59, 1.07, 0.1];
 
 fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1));
@@ -68,7 +68,13 @@ fn setting(name: &str) -> (Cluster, Costs) {
         machine_cores: Some(cores),
         ..Costs::default()
     };
-    let crowded = |costs| Costs { stolen_shares: STOLEN_SHARES.repeat(100), ..costs };
+    let crowded = |costs| Costs {
+        measures: LATENESS_MS
+            .map(|ms| stepwise_planner::Measure { lateness: ms / 1e3, speed: 1.0 })
+            .repeat(100)
+            .into(),
+        ..costs
+    };
     match name {
         "solo" => (cluster(&[(1, 32, 32)]), one_host),
         "box" => (cluster(&[(10, 8, 0), (50, 0, 8)]), one_host),

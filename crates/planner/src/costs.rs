@@ -7,16 +7,12 @@ use stepwise_graph::NodeId;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_tensor::Shape;
 
-use crate::EarlierTasks;
+use crate::{EarlierTasks, Measure};
 
-/// What a step loses to one machine of one core whose host steals 38% of its time. It loses less to one of several cores.
-const STALL_SECONDS: f64 = 4e-3;
-/// The wait for the latest machine grows as this power of the sum of their unsteadiness.
-const LATENESS_POWER: f64 = 0.6;
-/// A machine whose host steals nothing is taken to be this unsteady, or less so on a network of under a millisecond.
-const LEAST_UNSTEADINESS: f64 = 0.04;
-/// A forecast takes no host to steal more than this share of a machine's time.
-const MOST_STOLEN_SHARE: f64 = 0.85;
+/// The wait for the latest machine lies between the greatest of their latenesses and the sum. It is their norm of this order.
+const LATENESS_NORM: f64 = 1.0 / 0.6;
+/// Every machine on a host of its own is taken to be this many seconds late, or less on a network of under a millisecond.
+const LEAST_LATENESS: f64 = 0.15e-3;
 /// So many bytes cost a virtual machine's link as much processor time as an empty frame does.
 const LINK_FRAME_BYTES: f64 = 40e3;
 
@@ -60,10 +56,10 @@ pub struct Costs {
     pub shared_cores: Option<u32>,
     /// Otherwise, the cores that each machine has for its agent and its tasks.
     pub machine_cores: Option<u32>,
-    /// The machines that are slow, and how long each holds a step up. Plans avoid them where they can.
-    pub lags: BTreeMap<MachineId, f64>,
-    /// For each machine by its id, the share of the time that it wants and that its host gives to others.
-    pub stolen_shares: Vec<f32>,
+    /// What has been measured of each machine, by its id.
+    pub measures: Arc<[Measure]>,
+    /// How long the step in question takes when no machine is late, or zero if that is not known.
+    pub usual_seconds: f64,
     /// The tasks that a batch has shown to be too small. Plans avoid those too.
     pub cramped: BTreeSet<TaskId>,
     /// The share of each task's time that other plans want. Work there takes that much longer.
@@ -134,8 +130,8 @@ impl Default for Costs {
             runs_in_succession: true,
             shared_cores: None,
             machine_cores: None,
-            lags: BTreeMap::new(),
-            stolen_shares: Vec::new(),
+            measures: Arc::default(),
+            usual_seconds: 0.0,
             cramped: BTreeSet::new(),
             contention: BTreeMap::new(),
             is_hasty: false,
@@ -200,8 +196,9 @@ impl Costs {
         1.0 + self.contention.get(&task).copied().unwrap_or(0.0)
     }
 
-    pub(crate) fn lag(&self, machine: MachineId) -> f64 {
-        self.lags.get(&machine).copied().unwrap_or(0.0)
+    /// What has been measured of a machine.
+    pub fn measure(&self, machine: MachineId) -> Measure {
+        self.measures.get(machine.index()).copied().unwrap_or_default()
     }
 
     /// Whether machines are on hosts of their own, each of which may stall while the others wait.
@@ -209,29 +206,22 @@ impl Costs {
         self.shared_cores.is_none() && self.machine_cores.is_some()
     }
 
-    /// The share of the time that a machine wants, for which its host lets it run.
-    pub(crate) fn granted_share(&self, machine: MachineId) -> f64 {
-        1.0 - self
-            .stolen_shares
-            .get(machine.index())
-            .map_or(0.0, |&it| MOST_STOLEN_SHARE.min(it.abs().into()))
-    }
-
-    /// How much a machine's stalls weigh. A host that steals more does so more often, and also for longer.
+    /// The seconds that a machine is expected to hold a step up. Owners and relays are those with the least.
     pub(crate) fn unsteadiness(&self, machine: MachineId) -> f64 {
-        let odds = 1.0 / self.granted_share(machine) - 1.0;
-        odds + odds * odds + LEAST_UNSTEADINESS * (self.frame_latency_seconds / 1e-3).min(1.0)
+        let least = LEAST_LATENESS * (self.frame_latency_seconds / 1e-3).min(1.0);
+        self.measure(machine).lateness + if self.has_late_machines() { least } else { 0.0 }
     }
 
     /// What the chain loses to the latest of these machines. One that has more than its share of their frames counts for more.
     pub(crate) fn lateness(&self, frames: &BTreeMap<MachineId, f64>) -> f64 {
-        let (Some(cores), true) = (self.machine_cores, self.has_late_machines() && frames.len() > 1) else {
+        if frames.len() < 2 {
             return 0.0;
-        };
+        }
         let mean = frames.values().sum::<f64>() / frames.len() as f64;
-        let weighted =
-            frames.iter().map(|(&machine, own)| self.unsteadiness(machine) * (own / mean).max(1.0));
-        STALL_SECONDS / f64::from(cores) * weighted.sum::<f64>().powf(LATENESS_POWER)
+        let weighted = |(&machine, own): (_, &f64)| {
+            self.unsteadiness(machine).powf(LATENESS_NORM) * (own / mean).max(1.0)
+        };
+        frames.iter().map(weighted).sum::<f64>().powf(1.0 / LATENESS_NORM)
     }
 
     /// From end to end, between a task and its agent. The bytes stay where they are, in shared memory.

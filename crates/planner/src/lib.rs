@@ -19,6 +19,7 @@ mod fan;
 mod flow;
 mod links;
 mod lower;
+mod measure;
 mod memory;
 mod memory_limit;
 mod net;
@@ -39,8 +40,10 @@ pub use cluster::{Cluster, Task};
 pub use costs::{Costs, Timings};
 use draft::Drafter;
 pub use earlier::EarlierTasks;
+pub use measure::Measure;
 pub use memory_limit::MemoryLimit;
 pub use patch::{Change, Patch, patch};
+use place::Replicas;
 pub use place::{MissingCopy, crowded_share, place_copies, place_shards, standby_beside, unsteady_holders};
 pub use plan::Plan;
 pub use predict::{Calibration, Forecast, Model, Observation, Overheads, Spent, Timing, quantile};
@@ -61,11 +64,11 @@ const WORTH_SLOW_HOLDERS: f64 = 0.8;
 /// An error is a constraint that cannot be met, something that does not fit, or a shard that is out of reach.
 pub fn plan(request: &Request) -> Result<(Plan, Vec<Homes>), GraphError> {
     search_for_plan(request, 0.0).map(|planned| reconsider_slow_holders(request, planned)).or_else(|error| {
-        if request.costs.lags.is_empty() {
+        if request.costs.measures.iter().all(|it| !it.is_late() && it.speed == 1.0) {
             return Err(error);
         }
         // It may fit only with the slow machines.
-        let costs = Costs { lags: Default::default(), ..request.costs.clone() };
+        let costs = Costs { measures: Default::default(), ..request.costs.clone() };
         search_for_plan(&Request { costs: &costs, ..*request }, 0.0)
     })
 }
@@ -76,7 +79,7 @@ fn reconsider_slow_holders(request: &Request, planned: (Plan, Vec<Homes>)) -> (P
     let seconds = planned.0.forecast.seconds;
     let borne_lag = BORNE_SHARE * seconds;
     let is_admitted = |task: &Task| {
-        let lag = request.costs.lag(task.id.machine);
+        let lag = request.costs.measure(task.id.machine).lateness;
         task.spec.kind == TaskKind::Parameter
             && place::repels_shards(lag, 0.0)
             && !place::repels_shards(lag, borne_lag)
@@ -101,10 +104,8 @@ fn search_for_plan(request: &Request, borne_lag: f64) -> Result<(Plan, Vec<Homes
         _ => Default::default(),
     };
     let search = |placer, is_cautious| {
-        drafter.plan(
-            place::place(&flow, &cluster, request.homes, &shunned, borne_lag, placer, is_cautious)?,
-            None,
-        )
+        let even = place::place(&flow, &cluster, request.homes, &shunned, borne_lag, placer, is_cautious)?;
+        drafter.plan(if placer == Placer::Cost { even.with_shares(&flow, &cluster) } else { even }, None)
     };
     // The search knows only roughly what memory a placement takes. If its choice does not fit, a simpler one still may.
     let mut simpler = [Placer::Greedy, Placer::RoundRobin].into_iter().filter(|_| placer == Placer::Cost);
@@ -116,9 +117,23 @@ fn search_for_plan(request: &Request, borne_lag: f64) -> Result<(Plan, Vec<Homes
 /// Plans a step as it was planned before, moving only what has lost its task. That takes no search and no forecast, so it is
 /// several times quicker than [`plan`]. Gives `None` if the step has new variables, or cannot be placed so.
 pub fn repair(request: &Request, precedent: &Precedent) -> Option<(Plan, Vec<Homes>)> {
+    follow(request, precedent, Replicas::Stay)
+}
+
+/// Plans a step as it was planned before, but with the machines, owners and shares that now suit it. That takes one draft, and its
+/// forecast. Gives `None` as [`repair`] does.
+pub fn recast(request: &Request, precedent: &Precedent) -> Option<(Plan, Vec<Homes>)> {
+    let replicas = Replicas::Recast { may_pack: request.placer == Placer::Cost };
+    let (mut plan, homes) = follow(request, precedent, replicas)?;
+    plan.forecast = plan.model.forecast(request.cluster, request.costs);
+    std::sync::Arc::make_mut(&mut plan.precedent).seconds = plan.forecast.seconds;
+    Some((plan, homes))
+}
+
+fn follow(request: &Request, precedent: &Precedent, replicas: Replicas) -> Option<(Plan, Vec<Homes>)> {
     let links = links::Links::new(request.cluster);
     let cluster = links.island(request.cluster, request.homes);
     let flow = flow::Flow::new(request.step, request.costs);
-    let placement = place::repair(&flow, &cluster, request.homes, precedent)?;
+    let placement = place::repair(&flow, &cluster, request.homes, (precedent, replicas))?;
     Drafter::new(request, &flow, &cluster, &links).plan(placement, Some(precedent)).ok()
 }

@@ -139,6 +139,8 @@ pub enum Probe {
     PlannedAroundAbsentShard,
     /// A plan was made from the decisions behind the last one.
     PlanWasRepaired,
+    /// A plan's machines or their shares changed, because their measures had.
+    PlanWasRecast,
     /// A step's turn came while its next plan was being installed, so it was offered the one before.
     OutgoingPlanOffered,
     /// A fault, an abort or a change of holders came while a step's next plan was being installed.

@@ -266,6 +266,14 @@ fn the_promises_hold_when_machines_take_over_one_anothers_parts() {
 }
 
 #[test]
+fn the_promises_hold_while_machines_and_their_shares_keep_changing() {
+    let summary = kept_promises(Recasts.cases(0..150));
+    for probe in [Probe::PlanWasRecast, Probe::OutgoingPlanOffered, Probe::OutgoingPlanAbandoned] {
+        assert!(summary.probes.count(probe) >= 10, "{probe:?}: {summary:?}");
+    }
+}
+
+#[test]
 fn the_promises_hold_among_uploads_and_imports() {
     let summary = kept_promises(Uploads.cases(0..100));
     assert!(summary.steps > 5_000 && summary.rollbacks > 50, "{summary:?}");

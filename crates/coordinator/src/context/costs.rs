@@ -25,8 +25,8 @@ impl Context {
     /// costs that were `fitted` to it.
     pub fn costs(&self, fitted: Option<&Costs>) -> Costs {
         let gauges = &self.gauges;
-        let lags = self.health.stragglers().map(|it| (it.machine, it.lag.as_secs_f64())).collect();
-        let mut costs = Costs { lags, ..fitted.unwrap_or(&gauges.fitted).clone() };
+        let measures = self.health.measures().clone();
+        let mut costs = Costs { measures, ..fitted.unwrap_or(&gauges.fitted).clone() };
         let mut hosts: BTreeMap<u64, (u32, u32)> = BTreeMap::new();
         for machine in self.members.machines.iter().filter(|machine| machine.connection.is_some()) {
             hosts.entry(machine.host.id).or_insert((machine.host.cores, 0)).1 += 1;
@@ -37,7 +37,6 @@ impl Context {
         if hosts.len() > 1 {
             costs.machine_cores =
                 quantile(shares.collect(), 0.5).map(|cores| cores as u32).filter(|&cores| cores > 0);
-            costs.stolen_shares = self.members.machines.iter().map(|it| it.health.stolen_share).collect();
             costs.link_frame_seconds = LINK_FRAME_SECONDS;
             round_trip = round_trip.or(Some(ASSUMED_ROUND_TRIP_SECONDS));
             let wire = gauges.wire_bytes_per_second().unwrap_or(ASSUMED_BYTES_PER_SECOND);

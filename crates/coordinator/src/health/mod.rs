@@ -2,25 +2,34 @@
 //!
 //! The leader `pings` every machine that has work. One that does not answer, while a step waits for it and could go on without
 //! it, is *suspected*. It keeps its connection, its chores and its copies, and the suspicion ends with its answer, so a false
-//! alarm costs only a change of plan. A task that its agent has found halted is suspected by the same rule. A machine that answers late, whose tasks stall or work slowly, or that has too many `outages`, is judged by
-//! the policy in `stragglers`, and a link between workers by the same measures in `links`. No lag counts until it has cost as much as a change of plan (`probation`). Where the remedy could do harm, the
-//! pace of the steps has the last word (`trials`). Steps go on without the copies on a machine that hardly runs (`stutters`).
+//! alarm costs only a change of plan. A task that its agent has found halted is suspected by the same rule.
+//!
+//! Each machine has two `measures`, from which the planner chooses where replicas run: its lateness and its speed (`speeds`). Its lateness is that of its
+//! host's stalls, unless it is among the `stragglers`, which answer late, have tasks that stall, or have too many `outages`. No lag counts until it has
+//! cost as much as a search (`probation`), and an idle machine's link is tested before it is taken back (`link_test`).
+//!
+//! The rest is for shards and `links`, whose remedies end an epoch or double a machine's traffic. So the pace of the steps has the last word on them
+//! (`trials`). Steps go on without the copies on a machine that hardly runs (`stutters`).
 
 mod congestion;
 mod link_test;
 mod links;
+mod measures;
 mod outages;
 mod penalty;
 mod pings;
 mod probation;
+mod speeds;
 mod stragglers;
 mod stutters;
 mod trials;
 mod watch;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use stepwise_planner::Measure;
 use stepwise_program::MachineId;
 use stepwise_protocol::Slack;
 use stepwise_protocol::coverage::Probe;
@@ -30,11 +39,13 @@ use self::congestion::Congestion;
 use self::link_test::LinkTest;
 use self::links::{Link, Links};
 use self::outages::Outages;
+pub(super) use self::penalty::Penalty;
 use self::pings::Pings;
 use self::probation::Probation;
 pub(super) use self::probation::cost_of_a_change;
+use self::speeds::Speeds;
 use self::stragglers::Stragglers;
-pub(super) use self::stragglers::{Finding, Symptom, outliers};
+pub(super) use self::stragglers::{Finding, Symptom};
 pub(super) use self::stutters::Stutter;
 use self::stutters::Stutters;
 use self::trials::{Confidence, Evidence, Subject, Trials};
@@ -64,8 +75,9 @@ pub(super) struct Health {
     link_test: Option<LinkTest>,
     links: Links,
     trials: Trials,
-    /// What traces have shown since the last review.
-    traced: Vec<Finding>,
+    speeds: Speeds,
+    /// Each machine's by its id, as of the last tick.
+    measures: Arc<[Measure]>,
     /// The machines and tasks that were silent at the last tick, whether or not they are suspected, and since when.
     silent: Vec<(Suspect, Duration)>,
     /// The same for the links whose silences had ended since the tick before.
@@ -148,14 +160,19 @@ impl Health {
         self.stutters.has_fresh_sign(machine, now)
     }
 
-    /// Grows whenever a machine becomes a straggler, or a far worse one, or begins to stutter.
-    pub fn verdicts(&self) -> u64 {
-        self.stragglers.verdicts() + self.stutters.spells_begun()
+    /// How many times a machine has begun to stutter.
+    pub fn stutter_spells(&self) -> u64 {
+        self.stutters.spells_begun()
     }
 
-    /// Notes what several traces running have shown.
-    pub fn note_traced(&mut self, finding: Finding) {
-        self.traced.push(finding);
+    /// Each machine's lateness and speed, by its id.
+    pub fn measures(&self) -> &Arc<[Measure]> {
+        &self.measures
+    }
+
+    /// Takes in a machine's speed over the time `span`.
+    pub fn note_speed(&mut self, machine: MachineId, speed: f64, span: Duration, now: Duration) {
+        self.speeds.note(machine, speed, span, now);
     }
 
     /// Notes that a long message is going to a machine or coming from it.

@@ -1,8 +1,7 @@
-//! The one policy for machines that hold steps up.
+//! Finds the machines that lag far more than the typical one, whichever way that was measured.
 //!
-//! A machine is a *straggler* if it lags far more than the typical one, whichever way that was measured. A step waits for its slowest
-//! machine, so its plan leaves out as many stragglers as pays, and their shards hand over to their standbys. A straggler is taken back
-//! once it no longer stands out and has served a penalty, which doubles with each relapse.
+//! Such a *straggler*'s lag is its lateness. It keeps that until it no longer stands out and has served a penalty, which doubles with each relapse,
+//! since a machine that is left idle may well seem prompt.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,7 +12,7 @@ use stepwise_trace::lag::{CRAWLING_LAG, stands_out};
 use super::penalty::Penalty;
 use super::probation::least_penalty;
 
-/// A lag that is this many times another is news: it calls for new plans, or takes a milder straggler's place.
+/// A lag that is this many times another takes the milder straggler's place, if there are too many.
 const FAR_WORSE: u32 = 2;
 /// How many machines may count as stragglers at once, however small the cluster is. Otherwise half of them may.
 const LEAST_ALLOWED: usize = 2;
@@ -27,8 +26,6 @@ pub enum Symptom {
     LateAnswers,
     /// One of its tasks' processes keeps being stopped, or waiting for a core.
     StalledTasks,
-    /// Traces show that its tasks take far longer than others over the same work.
-    SlowWork,
     /// It, or one of its links, keeps failing.
     Flapping,
 }
@@ -42,7 +39,7 @@ pub struct Finding {
 }
 
 impl Finding {
-    /// Whether its lag was timed directly. Outages and traces are counted, and are found only once they have lasted.
+    /// Whether its lag was timed directly. Outages are counted, and are found only once they have lasted.
     pub fn is_timed(&self) -> bool {
         matches!(self.symptom, Symptom::LateAnswers | Symptom::StalledTasks)
     }
@@ -60,9 +57,6 @@ impl std::fmt::Display for Finding {
         match self.symptom {
             Symptom::LateAnswers => write!(f, "it answered {} ms late", self.lag.as_millis()),
             Symptom::StalledTasks => write!(f, "its tasks ran {} ms late", self.lag.as_millis()),
-            Symptom::SlowWork => {
-                write!(f, "its work took {} ms a step longer than others'", self.lag.as_millis())
-            }
             Symptom::Flapping => write!(f, "it or one of its links kept failing"),
         }
     }
@@ -75,7 +69,6 @@ pub struct Stragglers {
     /// Those that have been timed as too slow even for standbys, whatever else has been found of them.
     crawling: BTreeSet<MachineId>,
     penalties: BTreeMap<MachineId, Penalty>,
-    verdicts: u64,
 }
 
 /// The machines that stand out from the typical one, among those for which one symptom has been measured. A lag of `noise` is typical
@@ -86,18 +79,6 @@ pub fn outliers(symptom: Symptom, mut lags: Vec<(MachineId, Duration)>, noise: D
     let typical = noise.max(median + SPREADS * (median - lags[3 * lags.len() / 4].1));
     let late = lags.into_iter().take_while(|&(_, lag)| stands_out(lag, typical));
     late.map(|(machine, lag)| Finding { machine, symptom, lag: lag - median }).collect()
-}
-
-/// How many of these stragglers, which are the worst first, it pays a step to do without. It takes so many `seconds` on all of the
-/// cluster's compute `machines` when none is slow.
-pub fn worth_leaving(stragglers: &[Finding], machines: usize, seconds: f64) -> usize {
-    // The lag of one that hardly runs, or keeps failing, says only how long it stops for, and not how often.
-    let least = stragglers.iter().take_while(|it| it.lag >= CRAWLING_LAG).count();
-    let time = |left: usize| {
-        let lag = stragglers.get(left).map_or(0.0, |it| it.lag.as_secs_f64());
-        lag + seconds * machines as f64 / machines.saturating_sub(left) as f64
-    };
-    (least..=stragglers.len()).min_by(|&one, &other| time(one).total_cmp(&time(other))).unwrap_or(least)
 }
 
 impl Stragglers {
@@ -111,11 +92,6 @@ impl Stragglers {
 
     pub fn is_crawling(&self, machine: MachineId) -> bool {
         self.crawling.contains(&machine)
-    }
-
-    /// How many times a machine has become a straggler, or a far worse one.
-    pub fn verdicts(&self) -> u64 {
-        self.verdicts
     }
 
     /// Those that have served their penalties, and are not among what stands out now.
@@ -140,7 +116,6 @@ impl Stragglers {
         self.penalties.retain(|_, penalty| !penalty.is_forgiven(now));
         for &finding in &findings {
             if let Some((worst, _)) = self.current.get_mut(&finding.machine) {
-                self.verdicts += u64::from(finding.lag > FAR_WORSE * worst.lag);
                 *worst = finding.worse(*worst);
                 continue;
             }
@@ -160,7 +135,6 @@ impl Stragglers {
                 .impose(now)
                 .max(now + least_penalty(machines));
             self.current.insert(finding.machine, (finding, until));
-            self.verdicts += 1;
         }
         let timed = findings.iter().filter(|it| it.is_timed() && it.lag >= CRAWLING_LAG);
         self.crawling.extend(timed.map(|it| it.machine));
@@ -243,20 +217,5 @@ mod tests {
             stragglers.is_crawling(MachineId(1))
         });
         assert_eq!(crawls, [false, true, true]);
-    }
-
-    #[test]
-    fn as_many_are_left_out_as_pays() {
-        let stragglers = among(12, |machine| [400, 100, 20, 20].get(machine as usize).map_or(0, |&it| it));
-        let left = [0.01, 0.5, 60.0].map(|seconds| worth_leaving(&stragglers, 12, seconds));
-        assert_eq!(left, [4, 2, 1]);
-    }
-
-    #[test]
-    fn mild_noise_on_many_machines_costs_a_long_step_none_of_them() {
-        let noise = |machine: u32| if machine % 29 < 4 { 40 + u64::from(machine % 20) } else { 0 };
-        let left = |stragglers: Vec<Finding>| ids(&stragglers[..worth_leaving(&stragglers, 200, 1.0)]);
-        assert_eq!(left(among(200, noise)), [0; 0]);
-        assert_eq!(left(among(200, |machine| if machine == 77 { 300 } else { noise(machine) })), [77]);
     }
 }

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stepwise_graph::TaskKind;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::{Command, Liveness};
 use stepwise_protocol::coverage::Probe;
 
 use super::link_test::{LinkTest, PADDING_BYTES, RETEST_AFTER};
-use super::stragglers::{Finding, Symptom, outliers, worth_leaving};
+use super::stragglers::{Finding, Symptom, outliers};
 use super::{FLAPS, Health, PATIENCE, PATIENCE_IN_CONGESTION};
 use crate::cluster::faults::Suspect;
 use crate::cluster::members::SilentTask;
@@ -36,22 +35,6 @@ pub struct Work {
 }
 
 impl Context {
-    /// The stragglers that a step should do without, if it takes so many seconds when no machine is slow. Only those that compute
-    /// cost it anything to leave.
-    pub fn stragglers_to_leave(&self, seconds: f64) -> Vec<Finding> {
-        let computes = |machine: &MachineId| {
-            self.ledger.machines[machine.index()].tasks.iter().any(|task| task.kind == TaskKind::Compute)
-        };
-        let (mut computing, mut left): (Vec<Finding>, Vec<Finding>) =
-            self.health.stragglers().partition(|it| computes(&it.machine));
-        if !computing.is_empty() {
-            computing.sort_by_key(|it| std::cmp::Reverse(it.lag));
-            let machines = self.members.by_connection.values().filter(|it| computes(it)).count();
-            left.extend(&computing[..worth_leaving(&computing, machines, seconds)]);
-        }
-        left
-    }
-
     /// A line for each machine that a new plan does not use, and that it could not or should not have used.
     pub fn explain_idle_machines(&self, is_used: impl Fn(MachineId) -> bool) -> String {
         let name = |machine: MachineId| &self.ledger.machines[machine.index()].name;
@@ -95,6 +78,8 @@ impl Context {
         self.suspect_silent_machines(&is_held_up_by);
         self.suspect_silent_tasks(&is_held_up_by);
         self.review_stragglers(&works);
+        self.health.speeds.forget_old(self.now);
+        self.health.measures = self.measure_machines();
     }
 
     /// Since when one of the machines and tasks that `is_needed` has been silent, if one is, and what to tell a client of it.
@@ -334,7 +319,6 @@ impl Context {
             ping_lags.iter().map(task_lag).collect(),
             Duration::ZERO,
         ));
-        findings.append(&mut health.traced);
         let stalled = findings.iter().map(|finding| finding.machine).collect();
         // In an overloaded cluster every machine is late now and then, and a few often are by chance.
         let late = outliers(Symptom::LateAnswers, ping_lags, longest_trip / 2);

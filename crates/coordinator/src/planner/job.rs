@@ -223,9 +223,9 @@ impl Search {
             memory_limit,
         };
         let planned = guarded(|| {
-            let repaired =
-                self.precedent.as_ref().and_then(|precedent| stepwise_planner::repair(&request, precedent));
-            Probe::PlanWasRepaired.hit_if(repaired.is_some());
+            let follow = if self.is_recast { stepwise_planner::recast } else { stepwise_planner::repair };
+            let repaired = self.precedent.as_ref().and_then(|precedent| follow(&request, precedent));
+            Probe::PlanWasRepaired.hit_if(repaired.is_some() && !self.is_recast);
             repaired.map_or_else(|| stepwise_planner::plan(&request), Ok)
         });
         check_memory()?;
@@ -307,6 +307,7 @@ mod tests {
             limits: PlanLimits::new(|limit| limit.for_operators()),
             memory_limit: MemoryLimit::default(),
             precedent: None,
+            is_recast: false,
             step,
             cuts,
             occupancies: Vec::new(),

@@ -34,6 +34,7 @@ pub(crate) struct Search {
     pub costs: Costs,
     /// The plan to beat, if the step has one that would do.
     pub incumbent: Option<Arc<Model>>,
-    /// The decisions behind the step's last plan, if that is to be repaired.
+    /// The decisions behind the step's last plan, if that is to be repaired or recast.
     pub precedent: Option<Arc<Precedent>>,
+    pub is_recast: bool,
 }

@@ -16,6 +16,7 @@ use super::compiled::Compiled;
 use super::footprint::Footprint;
 use super::installation::{Base, Installation};
 use super::layout::Layout;
+use super::recasts::News;
 use super::refusal::Refusal;
 use super::route::Route;
 use super::shortfalls::Shortfalls;
@@ -343,8 +344,8 @@ impl Plans {
         }
     }
 
-    /// Plans again the steps that use a draining machine, even those that no one is running just now, and the awaited steps that a
-    /// straggler holds up. Their next launch may be long in coming, since it also holds up their plan's installation.
+    /// Plans again the steps that use a draining machine, even those that no one is running just now, and those that a late or slow machine
+    /// holds up. Their next launch may be long in coming.
     pub fn leave_unfit_machines(
         &mut self,
         cx: &mut Context,
@@ -352,9 +353,11 @@ impl Plans {
         budget: Budget,
         is_awaited: impl Fn(Fingerprint) -> bool,
     ) {
+        self.review_measures(cx, &is_awaited);
         let lingers = |&(&step, entry): &(&Fingerprint, &PlanEntry)| {
             entry.route().is_some_and(|route| route.machines().any(|machine| cx.is_draining(machine)))
-                || self.must_leave_straggler(cx, step) && is_awaited(step)
+                || entry.tuning.recasts.news >= News::Speed && entry.is_ready()
+                || entry.tuning.recasts.news == News::HeldUp && is_awaited(step)
         };
         let lingering: Vec<_> = self.entries.iter().filter(lingers).map(|(&step, _)| step).collect();
         lingering.into_iter().for_each(|fingerprint| self.improve(cx, shards, budget, fingerprint));

@@ -4,7 +4,8 @@
 //! once their `first_values` are in the store. Some are only `provisional`. `installs` hands the plan to the machines, which gives it a `route`,
 //! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another, and
 //! `inheritance` goes on with the last leader's. `pace` measures it
-//! as it runs, and `tuning` replaces it if it was wrong, as `shortfalls` does if it runs out of memory. `variants` gives a sparse
+//! as it runs, and a `stopwatch` its machines. `recasts` keeps it on the best of those. `tuning` replaces it if it was wrong,
+//! as `shortfalls` does if it runs out of memory. `variants` gives a sparse
 //! step a plan for just the shards that it touches, and `oversize` gives a very large batch one for the larger tasks.
 
 mod compiled;
@@ -25,9 +26,11 @@ mod placement;
 mod planning;
 mod provisional;
 mod readiness;
+mod recasts;
 mod refusal;
 mod route;
 mod shortfalls;
+mod stopwatch;
 mod touched_rows;
 mod tuning;
 mod variants;

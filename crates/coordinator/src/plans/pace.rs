@@ -7,6 +7,7 @@ use stepwise_planner::Spent;
 use stepwise_program::MachineId;
 use stepwise_protocol::PlanId;
 
+use super::stopwatch::Stopwatch;
 use crate::context::Context;
 
 /// The windows between two reviews double, up to this many.
@@ -15,8 +16,6 @@ const MOST_WINDOWS_BETWEEN_REVIEWS: u32 = 128;
 pub(super) const DRIFT: f64 = 1.4;
 /// When the pace drops, each window is reviewed until it recovers, up to this many.
 const LOOKS_AT_A_SLOWDOWN: u32 = 10;
-/// A machine's work is slow if it stands out in this many reviews running.
-pub(super) const DETECTIONS: u32 = 3;
 /// A pace this many times slower than the plan's best never becomes the norm: if the looks find nothing, they begin
 /// again.
 const COLLAPSE: f64 = 4.0;
@@ -35,11 +34,10 @@ pub struct Pace {
     /// How many steps the last window seemed to have in flight.
     in_flight: u32,
     pub(super) reviews: u32,
-    /// The count of windows at the last review.
-    pub(super) reviewed_at: u32,
+    /// The windows since the last review.
+    pub(super) unreviewed: u32,
+    pub(super) stopwatch: Stopwatch,
     pub(super) slowdown: Option<Slowdown>,
-    /// The machines whose work stood out in the last review, and in how many running it has.
-    pub(super) detections: BTreeMap<MachineId, u32>,
     since: Option<Reading>,
     /// What its reviews have seen the processes send.
     pub(super) sent_bytes: stepwise_planner::SentBytes,
@@ -82,6 +80,16 @@ impl Pace {
         Self { plan: Some(plan), ..Self::default() }
     }
 
+    /// For a recast of its plan, which has the same instructions and so needs no early reviews.
+    pub(super) fn of_recast(&self, plan: PlanId) -> Self {
+        Self {
+            reviews: self.reviews,
+            unreviewed: self.unreviewed,
+            reviewed_seconds: self.reviewed_seconds,
+            ..Self::of(plan)
+        }
+    }
+
     /// Counts a step, and gives the window that it ends, if any.
     pub(super) fn count(&mut self, cx: &Context, launched: Duration) -> Option<Window> {
         let busy = cx.now - launched.max(std::mem::replace(&mut self.last_commit, cx.now));
@@ -96,7 +104,7 @@ impl Pace {
         if self.window.steps < cx.settings.window_steps || self.window.busy < cx.settings.window {
             return None;
         }
-        self.windows += 1;
+        (self.windows, self.unreviewed) = (self.windows + 1, self.unreviewed + 1);
         self.seconds = self.window.seconds();
         self.best_seconds = self.seconds.into_iter().chain(self.best_seconds).reduce(f64::min);
         let is_slower = |then: f64| self.seconds.is_some_and(|now| now > DRIFT * then);
@@ -121,8 +129,7 @@ impl Pace {
 
     pub(super) fn is_review_due(&self) -> bool {
         let wait = MOST_WINDOWS_BETWEEN_REVIEWS.min(1 << self.reviews.min(16));
-        let is_in_doubt = self.detections.values().any(|&detections| detections < DETECTIONS);
-        self.windows - self.reviewed_at >= wait || self.slowdown.is_some() || is_in_doubt
+        self.unreviewed >= wait || self.slowdown.is_some()
     }
 
     /// Each machine's processor time for a step since the last call, if this plan had the cluster to itself and kept

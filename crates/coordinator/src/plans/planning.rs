@@ -19,6 +19,7 @@ use super::Plans;
 use super::compiled::Compiled;
 use super::installs::PlanEntry;
 use super::layout::{Binding, Layout};
+use super::recasts::News;
 use super::refusal::Refusal;
 use crate::cluster::demand::break_ties;
 use crate::context::Context;
@@ -49,6 +50,7 @@ pub(super) struct Planning {
     job: u64,
     /// False if the step has a plan that works, and this is only a search for a better one.
     is_needed: bool,
+    is_recast: bool,
     /// Whether it repairs a plan of the last leader's.
     is_inherited: bool,
     pub(super) compiled: Arc<Compiled>,
@@ -85,6 +87,8 @@ enum Purpose {
     Grown,
     /// There may be a faster plan, which is taken only if it promises enough.
     Faster,
+    /// The same, but only its machines and their shares are chosen again.
+    Recast,
 }
 
 /// What has followed from a new plan.
@@ -158,7 +162,7 @@ impl Plans {
         budget: Budget,
         fingerprint: Fingerprint,
     ) {
-        if self.must_leave_straggler(cx, fingerprint) {
+        if self.entry(fingerprint).tuning.recasts.news == News::HeldUp {
             let _ = self.plan(cx, shards, budget, fingerprint, Purpose::Needed);
             return;
         }
@@ -171,16 +175,17 @@ impl Plans {
         let Some(layout) = entry.layout.as_ref().filter(|_| is_free && cx.quiet() >= SETTLING) else {
             return;
         };
-        let has_grown = layout.growth != cx.members.growth || entry.tuning.feeds.is_new();
-        if has_grown || entry.tuning.wants_search(cx, entry.compiled.placer, layout, is_rested) {
-            let _ = self.plan(
-                cx,
-                shards,
-                budget,
-                fingerprint,
-                if has_grown { Purpose::Grown } else { Purpose::Faster },
-            );
-        }
+        let (tuning, placer) = (&entry.tuning, entry.compiled.placer);
+        let purpose = if layout.growth != cx.members.growth || tuning.feeds.is_new() {
+            Purpose::Grown
+        } else if tuning.recasts.news != News::Speed && tuning.wants_search(cx, placer, layout, is_rested) {
+            Purpose::Faster
+        } else if tuning.wants_recast(cx, placer) {
+            Purpose::Recast
+        } else {
+            return;
+        };
+        let _ = self.plan(cx, shards, budget, fingerprint, purpose);
     }
 
     /// Takes in what the planner has found, and makes that the step's plan if it is still wanted.
@@ -195,7 +200,10 @@ impl Plans {
         incumbent: Option<Forecast>,
     ) -> Option<Adopted> {
         let planning = self.planning.take_if(|planning| planning.job == job)?;
-        self.effort.end_search(cx);
+        let is_recast = planning.is_recast;
+        if !is_recast {
+            self.effort.end_search(cx);
+        }
         // If the catalog has changed meanwhile, whoever still wants a plan asks again.
         if self.bind(cx, &planning.compiled).ok().as_ref() != Some(&planning.bindings) {
             return None;
@@ -235,7 +243,9 @@ impl Plans {
         let will_ask_again =
             entry.layout.is_none() || incumbent.is_some() && cx.health.stragglers().next().is_none();
         if will_ask_again && entry.should_plan_again(cx, &plan, &planning.contention)
-            || incumbent.as_ref().is_some_and(|forecast| entry.keeps_its_plan(cx, forecast, &plan.forecast))
+            || incumbent
+                .as_ref()
+                .is_some_and(|forecast| entry.keeps_its_plan(cx, forecast, &plan.forecast, is_recast))
             || !self.create_variables(cx, shards, budget, planning, &homes, &plan.standbys)
         {
             return None;
@@ -276,19 +286,26 @@ impl Plans {
             is_outline: false,
             job,
         };
-        self.adopt(cx, compiled.fingerprint, layout, incumbent.is_some());
+        self.adopt(cx, compiled.fingerprint, layout, incumbent.is_some(), is_recast);
         Some(Adopted { has_created_variables, step: compiled.fingerprint, seconds, left_out })
     }
 
     /// Makes this a step's plan. If it was chosen only for its speed, the old one is kept to fall back on.
-    fn adopt(&mut self, cx: &mut Context, fingerprint: Fingerprint, layout: Layout, is_for_speed: bool) {
+    fn adopt(
+        &mut self,
+        cx: &mut Context,
+        fingerprint: Fingerprint,
+        layout: Layout,
+        is_for_speed: bool,
+        is_recast: bool,
+    ) {
         layout.note_room(cx, self.id, fingerprint);
         let entry = self.entry(fingerprint);
         let is_same =
             |old: &Layout| old.plan.root == layout.plan.root && old.plan.machines == layout.plan.machines;
         let is_same = entry.layout.as_ref().is_some_and(is_same);
         let old = entry.layout.take().filter(|_| is_for_speed && !is_same);
-        entry.tuning.begin_trial(old);
+        entry.tuning.begin_trial(old, is_recast);
         entry.tuning.forecast_seconds = layout.plan.forecast.seconds;
         if is_same {
             cx.demand.release(layout.job);
@@ -360,6 +377,9 @@ impl Plans {
         let precedent = entry.precedent.clone().or_else(|| inherited().filter(|_| cx.now < INHERITED_FOR));
         let precedent = precedent.filter(|_| is_needed || purpose == Purpose::Provisional);
         let is_inherited = precedent.is_some() && entry.precedent.is_none();
+        let is_recast = purpose == Purpose::Recast;
+        let present = entry.layout.as_ref().filter(|_| is_recast);
+        let precedent = precedent.or(present.map(|layout| (layout.plan.precedent.clone(), layout.growth)));
         // A repair uses no task that the last search did not know of, unless it has to.
         let searched_growth = precedent.as_ref().map_or(cx.members.growth, |&(_, growth)| growth);
         let offered = |cluster| {
@@ -373,12 +393,13 @@ impl Plans {
             limits: PlanLimits::new(|limit| cx.limit_in(id, limit)),
             memory_limit: memory_limit.clone(),
             precedent: precedent.map(|(precedent, _)| precedent),
+            is_recast,
             job,
             costs,
             incumbent: entry
                 .layout
                 .as_ref()
-                .filter(|_| purpose == Purpose::Faster)
+                .filter(|_| purpose == Purpose::Faster || is_recast)
                 .map(|layout| layout.plan.model.clone()),
             step: compiled.step.clone(),
             cuts: cuts(compiled.step.graph.variables(), &bindings),
@@ -403,6 +424,7 @@ impl Plans {
         self.planning = Some(Planning {
             job,
             is_needed,
+            is_recast,
             is_inherited,
             compiled,
             bindings,
@@ -499,12 +521,16 @@ impl PlanEntry {
     }
 
     /// Whether the plan that it has still works, and a new one promises too little over it.
-    fn keeps_its_plan(&mut self, cx: &Context, old: &Forecast, new: &Forecast) -> bool {
+    fn keeps_its_plan(&mut self, cx: &Context, old: &Forecast, new: &Forecast, is_recast: bool) -> bool {
         let Some(layout) = self.layout.as_mut().filter(|layout| layout.is_usable(cx)) else { return false };
-        let changes = self.tuning.is_worth_a_change(cx, old, new);
-        tracing::info!(old = old.seconds, new = new.seconds, changes, "planned a step again");
+        let changes = self.tuning.is_worth_a_change(cx, old, new, is_recast);
+        tracing::info!(old = old.seconds, new = new.seconds, changes, is_recast, "planned a step again");
         layout.plan.forecast = old.clone();
-        self.tuning.end_search(if changes { new } else { old });
+        if is_recast {
+            self.tuning.recasts.end(Probe::PlanWasRecast.hit_if(changes), cx.now);
+        } else {
+            self.tuning.end_search(if changes { new } else { old });
+        }
         !changes
     }
 }

@@ -15,10 +15,12 @@ use stepwise_trace::Trace;
 
 use super::Plans;
 use super::feeds::{FeedShapes, Feeds};
+use super::installs::PlanEntry;
 use super::layout::Layout;
-use super::pace::{DETECTIONS, DRIFT, Pace};
+use super::pace::{DRIFT, Pace};
+use super::recasts::{News, Recasts};
 use crate::context::Context;
-use crate::health::{Finding, PaceSample, Symptom, outliers};
+use crate::health::PaceSample;
 use crate::io::Effect;
 use crate::planner::Fingerprint;
 use crate::planner::job::{PlanJob, Review};
@@ -29,6 +31,10 @@ const REVIEWS_BEFORE_SEARCH: u32 = 2;
 const TRIAL_WINDOWS: u32 = 4;
 /// A new plan is given up for the old one if its best window is slower by more than this factor.
 const TRIAL_MARGIN: f64 = 1.05;
+/// A recast must promise only this share of the gain that a search must, since its forecast errs in the same ways as the old one.
+const GAIN_OF_A_RECAST: f64 = 0.4;
+/// A step's machines are compared with their measures for this long after it last committed.
+const IN_USE_FOR: Duration = Duration::from_secs(1);
 
 /// Owners are no use to a step if more than this share of its recent launches start a new succession.
 const MOST_SUCCESSION_STARTS: f64 = 0.2;
@@ -82,8 +88,9 @@ pub(super) struct Tuning {
     searched_seconds: Option<f64>,
     /// What stalls were forecast to cost it then.
     searched_lateness: f64,
-    /// How many verdicts on stragglers the last search knew of.
-    verdicts: u64,
+    pub recasts: Recasts,
+    /// Whether its present plan is a recast of the one before.
+    is_recast: bool,
     /// The best pace of the last plan that has had one measured.
     usual_seconds: Option<f64>,
     /// The forecast for its last plan, or zero.
@@ -107,7 +114,7 @@ impl Tuning {
         let runs_in_succession = self.succession_starts < MOST_SUCCESSION_STARTS;
         let feed_shapes = self.feeds.shapes().to_vec();
         Costs {
-            lags: self.stragglers_to_leave(cx).iter().map(|it| (it.machine, it.lag.as_secs_f64())).collect(),
+            usual_seconds: self.expected_seconds(),
             timings: self.timings.clone(),
             feed_shapes,
             contention: cx.demand.of_others(own, cx.now),
@@ -129,7 +136,7 @@ impl Tuning {
 
     /// Notes that the planner is starting from all that is known now.
     pub fn begin_search(&mut self, cx: &Context) {
-        self.verdicts = cx.health.verdicts();
+        self.recasts.begin(cx);
         if self.feeds.is_new() {
             // These were measured against estimates for other shapes.
             (self.timings, self.log_correction, self.pace) = Default::default();
@@ -151,37 +158,41 @@ impl Tuning {
         self.usual_seconds.is_none().then(|| self.pace.window.seconds().unwrap_or(0.0))
     }
 
-    /// The stragglers that it pays this step to do without.
-    pub fn stragglers_to_leave(&self, cx: &Context) -> Vec<Finding> {
-        cx.stragglers_to_leave(self.expected_seconds())
-    }
-
-    /// Whether a plan uses a straggler that has been found since it was made, or is due a search for another reason.
+    /// Whether one of a plan's machines has become late since it was made, or is due a search for another reason.
     pub fn wants_search(&self, cx: &Context, placer: Placer, layout: &Layout, is_rested: bool) -> bool {
         let forecast = &layout.plan.forecast;
-        let has_new_straggler = self.verdicts != cx.health.verdicts()
-            && self.stragglers_to_leave(cx).iter().any(|it| layout.plan.machines.contains_key(&it.machine));
         let has_drifted = |then: f64| forecast.seconds > DRIFT * then || then > DRIFT * forecast.seconds;
         let least_gain = f64::from(cx.settings.least_gain_percent.abs()) / 100.0 * forecast.seconds;
         let has_more_stalls = forecast.lateness > self.searched_lateness + least_gain;
         let knows_better = self.pace.reviews >= REVIEWS_BEFORE_SEARCH
             && (self.searched_seconds.is_none_or(has_drifted) || has_more_stalls);
-        // The placers that are kept for comparison stay as they are.
-        !matches!(placer, Placer::Greedy | Placer::RoundRobin)
-            && (has_new_straggler || is_rested && knows_better && self.trial.is_none())
+        is_tuned(placer)
+            && (self.recasts.news >= News::Late || is_rested && knows_better && self.trial.is_none())
     }
 
-    pub fn is_worth_a_change(&self, cx: &Context, old: &Forecast, new: &Forecast) -> bool {
-        let gain =
-            f64::from(cx.settings.least_gain_percent) / 100.0 * f64::from(1 << self.failed_trials.min(4));
+    /// Whether the plan should follow its machines' measures now.
+    pub fn wants_recast(&self, cx: &Context, placer: Placer) -> bool {
+        is_tuned(placer) && self.recasts.is_due(self.trial.is_some(), cx.now)
+    }
+
+    pub fn is_worth_a_change(&self, cx: &Context, old: &Forecast, new: &Forecast, is_recast: bool) -> bool {
+        let factor = if is_recast { GAIN_OF_A_RECAST } else { f64::from(1 << self.failed_trials.min(4)) };
+        let gain = f64::from(cx.settings.least_gain_percent) / 100.0 * factor;
         new.seconds * (1.0 + gain) < old.seconds
     }
 
     /// Notes a new plan. If it was chosen only for its speed, the `old` one is kept to fall back on.
-    pub fn begin_trial(&mut self, old: Option<Layout>) {
+    pub fn begin_trial(&mut self, old: Option<Layout>, is_recast: bool) {
         let paces = self.pace.seconds.into_iter().chain(self.pace.window.seconds());
-        self.trial = old.zip(paces.reduce(f64::max));
+        // A machine may have slowed too lately for a window to show it.
+        let latest = self.pace.stopwatch.step_seconds.filter(|_| is_recast);
+        (self.trial, self.is_recast) = (old.zip(paces.chain(latest).reduce(f64::max)), is_recast);
     }
+}
+
+/// The placers that are kept for comparison stay as they are.
+fn is_tuned(placer: Placer) -> bool {
+    !matches!(placer, Placer::Greedy | Placer::RoundRobin)
 }
 
 fn slow_machines(cx: &Context, layout: &Layout) -> usize {
@@ -189,22 +200,21 @@ fn slow_machines(cx: &Context, layout: &Layout) -> usize {
 }
 
 impl Plans {
-    /// Whether a new straggler so clearly holds a step's plan up that no forecast is needed.
-    pub(super) fn must_leave_straggler(&self, cx: &Context, step: Fingerprint) -> bool {
-        let entry = &self.entries[&step];
-        let has_news = entry.tuning.verdicts != cx.health.verdicts();
-        let Some(layout) = entry.layout.as_ref().filter(|it| has_news && slow_machines(cx, it) > 0) else {
-            return false;
-        };
-        // A large plan's forecast can be several times too low, and its machines lag while they make their first connections. So it
-        // takes a measured pace, which for a step that seldom runs is that of the slowest beside it.
-        let others = || self.entries.values().filter_map(|it| it.tuning.usual_seconds).reduce(f64::max);
-        let Some(usual_seconds) = entry.tuning.usual_seconds.or_else(others) else { return false };
-        entry.tuning.stragglers_to_leave(cx).iter().any(|it| {
-            let hardly_runs = cx.health.is_stuttering(it.machine, cx.now);
-            layout.plan.machines.contains_key(&it.machine)
-                && (hardly_runs || 2.0 * it.lag.as_secs_f64() >= usual_seconds)
-        })
+    /// Compares the machines with what they were when each step that is in use was planned.
+    pub(super) fn review_measures(&mut self, cx: &Context, is_awaited: impl Fn(Fingerprint) -> bool) {
+        // A large plan's forecast can be several times too low, and its machines lag while they make their first connections. So only a
+        // measured pace shows that one holds it up. For a step that seldom runs, that is the pace of the slowest beside it.
+        let slowest = self.entries.values().filter_map(|it| it.tuning.usual_seconds).reduce(f64::max);
+        for (&step, PlanEntry { layout, tuning, .. }) in &mut self.entries {
+            let is_in_use = || cx.now - tuning.pace.last_commit < IN_USE_FOR || is_awaited(step);
+            match layout.as_ref().filter(|_| is_in_use()) {
+                Some(layout) => {
+                    let (seconds, measured) = (tuning.expected_seconds(), tuning.usual_seconds.or(slowest));
+                    tuning.recasts.review(cx, &layout.plan, seconds, measured);
+                }
+                None => tuning.recasts.news = News::Nothing,
+            }
+        }
     }
 
     /// Notes whether a step that has just been launched continues a succession.
@@ -236,7 +246,11 @@ impl Plans {
         let route = entry.route().filter(|route| route.plan == plan)?;
         let (most_in_flight, tuning) = (route.most_in_flight, &mut entry.tuning);
         if tuning.pace.plan != Some(plan) {
-            tuning.pace = Pace::of(plan);
+            tuning.pace = if tuning.is_recast { tuning.pace.of_recast(plan) } else { Pace::of(plan) };
+        }
+        // A patch may have given one machine the work of two.
+        if let Some(layout) = entry.layout.as_ref().filter(|layout| !layout.is_provisional) {
+            tuning.pace.stopwatch.count(cx, &layout.plan);
         }
         let window = tuning.pace.count(cx, launched)?;
         tuning.usual_seconds = tuning.pace.best_seconds;
@@ -264,15 +278,18 @@ impl Plans {
                 seconds = tuning.pace.best_seconds,
                 "went back to a step's earlier plan"
             );
-            tuning.failed_trials += 1;
-            tuning.searched_seconds = Some(old.plan.forecast.seconds);
-            tuning.searched_lateness = old.plan.forecast.lateness;
+            if tuning.is_recast {
+                tuning.recasts.note_failure(cx.now);
+            } else {
+                tuning.failed_trials += 1;
+                tuning.searched_seconds = Some(old.plan.forecast.seconds);
+                tuning.searched_lateness = old.plan.forecast.lateness;
+            }
             entry.precedent = entry.precedent.take().map(|_| (old.plan.precedent.clone(), old.growth));
             entry.layout = Some(old);
             self.phase_out(fingerprint);
         } else if can_review && (tuning.pace.is_review_due() || is_review_wanted) {
-            (tuning.pace.reviewed_at, tuning.pace.reviewed_seconds) =
-                (tuning.pace.windows, tuning.pace.seconds);
+            (tuning.pace.unreviewed, tuning.pace.reviewed_seconds) = (0, tuning.pace.seconds);
             return Some(entry.layout.as_ref().map_or(0, |layout| layout.plan.model.instructions()));
         }
         None
@@ -291,7 +308,7 @@ impl Plans {
         self.effort.begin(cx.now);
     }
 
-    /// Takes in the costs that were fitted to a trace, and the machines that it showed to be late.
+    /// Takes in the costs that were fitted to a trace.
     pub fn finish_review(
         &mut self,
         cx: &mut Context,
@@ -304,20 +321,13 @@ impl Plans {
         let Some(entry) = entries.find(|entry| entry.route().is_some_and(|route| route.plan == plan)) else {
             return;
         };
-        let (Some((Calibration { costs, overheads, lags, sent_bytes }, forecast)), Some(layout)) =
+        let (Some((Calibration { costs, overheads, sent_bytes }, forecast)), Some(layout)) =
             (findings, &mut entry.layout)
         else {
             return;
         };
         let Tuning { timings, fitted, pace, log_correction, .. } = &mut entry.tuning;
-        let late = outliers(Symptom::SlowWork, lags, Duration::ZERO);
-        tracing::debug!(
-            predicted = forecast.seconds,
-            measured = pace.seconds,
-            ?late,
-            ?costs,
-            "reviewed a plan"
-        );
+        tracing::debug!(predicted = forecast.seconds, measured = pace.seconds, ?costs, "reviewed a plan");
         let Costs {
             message_seconds,
             message_latency_seconds,
@@ -336,7 +346,7 @@ impl Plans {
             ..Costs::default()
         });
         // A slow machine's lag is only a guess, and the next plan will be rid of it.
-        if let Some(seconds) = pace.seconds.filter(|_| late.is_empty() && slow_machines(cx, layout) == 0)
+        if let Some(seconds) = pace.seconds.filter(|_| slow_machines(cx, layout) == 0)
             && let error = (seconds / forecast.seconds).ln()
             && error.is_finite()
         {
@@ -347,13 +357,5 @@ impl Plans {
         pace.reviews += 1;
         pace.sent_bytes.extend(sent_bytes);
         pace.slowdown.iter_mut().for_each(|slowdown| slowdown.looks += 1);
-        let mut earlier = std::mem::take(&mut pace.detections);
-        for finding in late {
-            let detections = 1 + earlier.remove(&finding.machine).unwrap_or(0);
-            pace.detections.insert(finding.machine, detections);
-            if detections >= DETECTIONS {
-                cx.health.note_traced(finding);
-            }
-        }
     }
 }

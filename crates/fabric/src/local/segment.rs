@@ -79,6 +79,12 @@ pub struct Heartbeat {
     pub lag_nanoseconds: AtomicU64,
     /// The time that it has spent running instructions.
     pub busy_nanoseconds: AtomicU64,
+    /// The time that its threads have spent on steps: in all, and apart from their waits for a core.
+    pub stepping_nanoseconds: [AtomicU64; 2],
+    /// The same as of the end of a recent step, and how many steps it had staged by then.
+    pub stepped_nanoseconds: [AtomicU64; 2],
+    /// See `stepped_nanoseconds`.
+    pub steps: AtomicU64,
     /// Not zero if its main thread has work and gets nowhere with it, though the beats go on.
     pub is_stuck: AtomicU64,
     /// Not zero if it has lately been halted for most of the time, though it beats in between.

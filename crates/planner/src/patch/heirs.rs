@@ -40,7 +40,7 @@ pub(super) fn choose(plan: &Plan, change: &Change, pins: &Pins) -> Option<Heirs>
         plan.machines.contains_key(machine)
             && !homes.contains(machine)
             && !change.lost.contains(machine)
-            && (change.costs.lag(*machine) > 0.0 || tasks.all(is_for_shards))
+            && (change.costs.measure(*machine).is_late() || tasks.all(is_for_shards))
     };
     let spent: Vec<_> = successors.keys().copied().filter(is_spent).collect();
     let mut candidates = candidates(plan, change);
@@ -103,7 +103,8 @@ impl Heir {
         let free_bytes = |task: &Task| task.spec.memory_bytes.saturating_sub(task.used_bytes) as f64;
         for &index in plan.machines[&left].tasks.keys() {
             let (old, new) = namesakes(change, (left, machine), index)?;
-            let is_worse = new.spare || new.spec.speed < old.spec.speed || change.costs.lag(machine) > 0.0;
+            let is_worse =
+                new.spare || new.spec.speed < old.spec.speed || change.costs.measure(machine).is_late();
             if new.spec.kind != old.spec.kind || is_worse && !has_shards {
                 return None;
             }

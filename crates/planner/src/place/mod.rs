@@ -3,14 +3,14 @@
 mod affinity;
 mod constraints;
 mod copies;
-mod packing;
 mod repair;
 mod replicas;
 mod room;
+mod roster;
 mod shards;
+mod shares;
 mod singles;
 mod tables;
-mod unsteady;
 mod variables;
 
 use std::collections::BTreeSet;
@@ -20,17 +20,17 @@ pub(crate) use constraints::Anchor;
 use constraints::Constraints;
 pub(crate) use copies::place_standbys;
 pub use copies::{MissingCopy, place_copies, standby_beside};
-pub(crate) use repair::repair;
+pub(crate) use repair::{Replicas, repair};
 use room::Room;
 pub(crate) use room::repels_shards;
+pub(crate) use roster::shunned_holders;
+pub use roster::unsteady_holders;
 pub use shards::place_shards;
 pub(crate) use shards::shard_bytes;
 use singles::Setting;
 use stepwise_graph::{GraphError, Origin};
 use stepwise_program::{Homes, MachineId, Placer, TaskId};
 pub use tables::crowded_share;
-pub(crate) use unsteady::shunned_holders;
-pub use unsteady::unsteady_holders;
 
 use crate::Cluster;
 use crate::flow::Flow;

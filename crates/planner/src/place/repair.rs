@@ -8,16 +8,27 @@ use stepwise_graph::NodeId;
 use stepwise_program::{Choices, Homes, TaskId};
 
 use super::constraints::Constraints;
+use super::roster::FOR_AN_INCUMBENT;
 use super::{Placement, Room, choose_root, replicas};
 use crate::flow::Flow;
 use crate::{Cluster, Precedent};
+
+/// What becomes of a precedent's replicas.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Replicas {
+    /// Each stays on its task if it can.
+    Stay,
+    /// They go to the machines that are now the best, in the shares that now suit those. If `may_pack`, those are only about as many
+    /// as the precedent had.
+    Recast { may_pack: bool },
+}
 
 /// Gives `None` if the precedent does not suit the step or the cluster, and then a search has to find out why.
 pub(crate) fn repair(
     flow: &Flow,
     cluster: &Cluster,
     homes: &[Option<Homes>],
-    precedent: &Precedent,
+    (precedent, replicas): (&Precedent, Replicas),
 ) -> Option<Placement> {
     let homes: Vec<Homes> = homes.iter().cloned().collect::<Option<_>>()?;
     let mut room = Room::new(cluster, None);
@@ -27,9 +38,25 @@ pub(crate) fn repair(
     room.avoid(flow.costs, 0.0);
     let mut constraints = Constraints::resolve(flow, cluster).ok()?;
     constraints.settle_variables(flow, &room, &homes).ok()?;
-    let spreads = replicas::place(flow, &mut room, &mut constraints, Some(precedent)).ok()?;
+    let spreads = match replicas {
+        Replicas::Stay => replicas::place(flow, &mut room, &mut constraints, Some(precedent)).ok()?,
+        Replicas::Recast { may_pack } => {
+            let incumbents = BTreeSet::from_iter(precedent.spreads.iter().flat_map(|(_, spread)| spread));
+            let kept = Vec::from_iter(incumbents.into_iter().filter_map(|&task| room.position(task)));
+            kept.into_iter().for_each(|task| room.unsteadiness[task] *= FOR_AN_INCUMBENT);
+            let spreads = replicas::place(flow, &mut room, &mut constraints, None).ok()?;
+            let (root, homes, tasks, free_bytes) =
+                (cluster.tasks[0].id.machine, Vec::new(), Vec::new(), Vec::new());
+            let even = Placement { root, homes, spreads, tasks, free_bytes };
+            let chosen = if may_pack { even.packed_like(precedent, flow, cluster) } else { even };
+            chosen.with_shares(flow, cluster).spreads
+        }
+    };
     let root = choose_root(flow, &mut room, &homes, &spreads);
-    let substitutes = substitutes(&room, &constraints, &homes, precedent);
+    let mut substitutes = substitutes(&room, &constraints, &homes, precedent);
+    if replicas != Replicas::Stay {
+        substitutes.extend(following_replicas(precedent, &homes, &spreads));
+    }
     let mut tasks = vec![None; flow.id_limit()];
     for (id, _) in flow.nodes().filter(|&(id, _)| flow.needs_task(id)) {
         let before = (*precedent.tasks.get(id.index())?)?;
@@ -44,6 +71,23 @@ pub(crate) fn repair(
         tasks[id.index()] = Some(task);
     }
     Some(Placement { root, homes, spreads, tasks, free_bytes: room.free_bytes })
+}
+
+/// For each task of a machine that has been left with no replica and no shard, the task that now has one of its replicas.
+fn following_replicas(
+    precedent: &Precedent,
+    homes: &[Homes],
+    spreads: &[Option<Arc<[TaskId]>>],
+) -> Vec<(TaskId, TaskId)> {
+    let pairs = precedent
+        .spreads
+        .iter()
+        .filter_map(|(id, before)| Some((before, spreads.get(id.index())?.as_ref()?)));
+    let pairs =
+        Vec::from_iter(pairs.flat_map(|(before, now)| before.iter().copied().zip(now.iter().copied())));
+    let used = homes.iter().flatten().chain(pairs.iter().map(|(_, now)| now));
+    let used = BTreeSet::from_iter(used.map(|task| task.machine));
+    pairs.into_iter().filter(|(before, _)| !used.contains(&before.machine)).collect()
 }
 
 /// For each task that had single operations, the task that is to have them now. They follow a task's shards if all of those have

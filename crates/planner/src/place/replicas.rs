@@ -115,7 +115,7 @@ fn towers(flow: &Flow) -> impl Iterator<Item = Vec<NodeId>> {
     towers.into_values()
 }
 
-/// Gives each replica in turn to the task that would finish it first, and then numbers them by machine.
+/// Gives each replica in turn to the task that would finish it first, the steadiest among equals, and then numbers them by machine.
 fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Vec<usize> {
     if let Some(rng) = &mut room.rng {
         // Runs of one task, so that there are subtrees of all sizes.
@@ -130,7 +130,9 @@ fn spread(room: &mut Room, tasks: &[usize], replicas: usize, seconds: f64) -> Ve
         return fill_gaps(room, tasks, with_even_gaps(room, &placed, replicas));
     }
     let entry = |task: usize, count: usize| {
-        Reverse(((room.busy[task] + count as f64 * seconds * room.slowness(task)).to_bits(), task, count))
+        let end = room.busy[task] + count as f64 * seconds * room.slowness(task);
+        let delay = room.unsteadiness[task] + seconds * (1.0 / room.speeds[task] - 1.0);
+        Reverse(((end.to_bits(), delay.to_bits()), task, count))
     };
     let mut soonest: BinaryHeap<_> = tasks.iter().map(|&task| entry(task, 1)).collect();
     let mut chosen = Vec::with_capacity(replicas);

@@ -9,6 +9,7 @@ use stepwise_trace::lag::CRAWLING_LAG;
 
 use super::Rng;
 use super::constraints::Allowed;
+use super::roster::machines_to_leave;
 use crate::{Cluster, Costs, Task};
 
 /// Whether new shards avoid a machine with this lag. They always bear a mild one.
@@ -26,10 +27,11 @@ pub(super) struct Room<'a> {
     pub rng: Option<Rng>,
     /// Whether each is on a machine that hardly runs, or too small for the batch.
     is_last_resort: Vec<bool>,
-    /// Whether each is on a machine that lags at all.
+    /// Whether each is on a machine that is late, and that it pays to do without.
     pub is_slow: Vec<bool>,
-    /// That of each one's machine.
+    /// Those of each one's machine.
     pub unsteadiness: Vec<f64>,
+    pub speeds: Vec<f64>,
     positions: FxHashMap<TaskId, usize>,
 }
 
@@ -44,16 +46,20 @@ impl<'a> Room<'a> {
             is_last_resort: vec![false; tasks.len()],
             is_slow: vec![false; tasks.len()],
             unsteadiness: vec![0.0; tasks.len()],
+            speeds: vec![1.0; tasks.len()],
             positions: tasks.iter().enumerate().map(|(position, task)| (task.id, position)).collect(),
         }
     }
 
     /// Makes the tasks of slow machines, and those that are too small, a last resort. Shards do not mind a lag under `borne_lag`.
     pub fn avoid(&mut self, costs: &Costs, borne_lag: f64) {
-        let is_avoided =
-            |id: TaskId| repels_shards(costs.lag(id.machine), borne_lag) || costs.cramped.contains(&id);
+        let is_avoided = |id: TaskId| {
+            repels_shards(costs.measure(id.machine).lateness, borne_lag) || costs.cramped.contains(&id)
+        };
+        let left = machines_to_leave(self.cluster, costs);
         self.is_last_resort = self.cluster.tasks.iter().map(|task| is_avoided(task.id)).collect();
-        self.is_slow = self.cluster.tasks.iter().map(|task| costs.lag(task.id.machine) > 0.0).collect();
+        self.is_slow = self.cluster.tasks.iter().map(|task| left.contains(&task.id.machine)).collect();
+        self.speeds = self.cluster.tasks.iter().map(|task| costs.measure(task.id.machine).speed).collect();
         self.unsteadiness =
             self.cluster.tasks.iter().map(|task| costs.unsteadiness(task.id.machine)).collect();
     }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
@@ -22,8 +21,6 @@ const LONGEST_WAKE_SECONDS: f64 = 5e-3;
 const MOST_JITTER_SECONDS: f64 = 150e-6;
 /// Where all machines share one host, long waits are mostly for a core, and a forecast works those out for itself.
 const MOST_JITTER_ON_ONE_HOST_SECONDS: f64 = 75e-6;
-/// Work that takes less than this many times as long as is usual has no lag, since processors differ.
-const SLOW_WORK_FACTOR: f64 = 2.0;
 
 /// What was measured while a plan ran. It may cover only some of the plan's machines.
 #[derive(Clone, Debug, Default)]
@@ -67,8 +64,6 @@ pub struct Calibration {
     pub costs: Costs,
     /// What it says of other plans' transfers.
     pub overheads: Overheads,
-    /// For each machine that was traced, how much longer its work took in a step than such work usually does.
-    pub lags: Vec<(MachineId, Duration)>,
     /// What the processes sent.
     pub sent_bytes: SentBytes,
 }
@@ -93,8 +88,7 @@ impl Model {
         let mut costs = Costs { timings: fit_timings(&samples, &costs.timings).into(), ..costs.clone() };
         let overheads = self.fit_overheads(&seen.spent, cluster, &mut costs);
         self.fit_wakes(&seen.wake_seconds, cluster, &mut costs);
-        let lags = lags(&samples, &costs.timings);
-        Calibration { costs, overheads, lags, sent_bytes: seen.sent_bytes.clone() }
+        Calibration { costs, overheads, sent_bytes: seen.sent_bytes.clone() }
     }
 
     /// The quick wake-ups give the latency. The others waited for a core, which a forecast works out for itself, or
@@ -205,24 +199,6 @@ fn fit_timings(samples: &[Sample], before: &Timings) -> Timings {
     timings
 }
 
-/// Each machine's lag is that of its slowest process.
-fn lags(samples: &[Sample], timings: &Timings) -> Vec<(MachineId, Duration)> {
-    let mut processes: BTreeMap<Place, (f64, f64)> = BTreeMap::new();
-    for (timing, estimate) in samples {
-        let (took, expected) = processes.entry(timing.place).or_default();
-        *took += timing.usual_seconds;
-        *expected += estimate * timings.factor(&timing.name, timing.node);
-    }
-    let mut machines: BTreeMap<MachineId, Duration> = BTreeMap::new();
-    for (place, (took, expected)) in processes {
-        let lag = machines.entry(place.machine()).or_default();
-        if took >= SLOW_WORK_FACTOR * expected {
-            *lag = Duration::try_from_secs_f64(took - expected).unwrap_or_default().max(*lag);
-        }
-    }
-    machines.into_iter().collect()
-}
-
 /// The value that this share of the others lie below.
 pub fn quantile(mut values: Vec<f64>, share: f64) -> Option<f64> {
     let position = (values.len().checked_sub(1)? as f64 * share) as usize;
@@ -232,20 +208,6 @@ pub fn quantile(mut values: Vec<f64>, share: f64) -> Option<f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_a_machine_that_takes_twice_as_long_over_the_same_work_lags() {
-        let timing = |(machine, usual_seconds)| Timing {
-            place: Place::Agent(MachineId(machine)),
-            node: NodeId(0),
-            name: "matmul".into(),
-            usual_seconds,
-        };
-        let timings: Vec<_> = (0..).zip([1.0, 1.0, 1.0, 1.5, 4.0]).map(timing).collect();
-        let samples: Vec<_> = timings.iter().map(|timing| (timing, 0.01)).collect();
-        let lags = lags(&samples, &fit_timings(&samples, &Timings::default()));
-        assert_eq!(Vec::from_iter(lags.into_iter().map(|(_, lag)| lag.as_secs())), [0, 0, 0, 0, 2]);
-    }
 
     #[test]
     fn scales_are_found_for_the_parts_that_occur() {

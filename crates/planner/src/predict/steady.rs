@@ -237,7 +237,7 @@ impl<'a> Simulation<'a> {
         let (costs, leaves) = (self.priced.costs, self.processes[from].uplink.max(self.now));
         self.processes[from].uplink = leaves + wire_seconds;
         let event = if wire_seconds > 0.0 { Event::Reached(receive) } else { Event::Delivered(receive) };
-        self.expect(leaves + costs.frame_latency_seconds + self.priced.lags[from], event);
+        self.expect(leaves + costs.frame_latency_seconds, event);
     }
 
     /// And then on its receiver's, in the order of arrival and not of sending.

@@ -342,7 +342,7 @@ fn each_part_of_a_table_has_a_machine_even_if_memory_is_short() {
 fn busy_tables_avoid_slow_machines_only_if_the_lag_is_longer_than_their_transfers() {
     let step = Model { tables: 3, bags: [16_384, 20], ..Model::LONG_BAGS }.step();
     for (lag, expected) in [(0.03, [0, 1, 2]), (3.0, [2; 3])] {
-        let costs = Costs { lags: [0, 1].map(|id| (MachineId(id), lag)).into(), ..between_hosts() };
+        let costs = Costs { measures: crate::late([lag; 2]), ..between_hosts() };
         let (_, homes) = plan_with(&step, &cluster(6, 8, 2), Placer::Cost, &costs).unwrap();
         assert_eq!(Vec::from_iter(homes.iter().map(|homes| homes[0].machine.0)), expected);
     }
@@ -363,7 +363,7 @@ fn a_slow_machine_gets_a_part_if_its_lag_costs_less_than_sending_that_parts_rows
     let mut cluster = cluster(7, 24, 3);
     cluster.tasks.iter_mut().for_each(|task| task.spec.memory_bytes = 16 << 30);
     for (lag, expected) in [(0.3, [0, 0, 1, 1]), (300.0, [1, 1, 1, 2])] {
-        let costs = Costs { lags: [(MachineId(0), lag)].into(), ..between_hosts() };
+        let costs = Costs { measures: crate::late([lag]), ..between_hosts() };
         let (_, homes) = plan_with(&model.step(), &cluster, Placer::Cost, &costs).unwrap();
         assert_eq!(Vec::from_iter(homes[0].iter().map(|home| home.machine.0)), expected, "{lag} s");
     }

@@ -10,6 +10,7 @@ mod pipeline;
 mod placement;
 mod random_graph;
 mod random_trainer;
+mod recast;
 mod repair;
 mod runner;
 mod scale;
@@ -18,8 +19,10 @@ mod sketch;
 mod streams;
 mod validate;
 
+use std::sync::Arc;
+
 use stepwise_graph::{GraphError, Step, TaskKind};
-use stepwise_planner::{Cluster, Costs, Plan, Request, Task};
+use stepwise_planner::{Cluster, Costs, Measure, Plan, Request, Task};
 use stepwise_program::{Homes, MachineId, Placer, TaskId, TaskSpec};
 
 /// Parameter machines and then compute machines, of `per_machine` tasks each.
@@ -66,4 +69,9 @@ fn plan_with(
 
 fn plan(step: &Step, cluster: &Cluster) -> (Plan, Vec<Homes>) {
     plan_with(step, cluster, Placer::Cost, &Costs::default()).unwrap()
+}
+
+/// The measures of machines that are so many seconds late, by id.
+fn late(seconds: impl IntoIterator<Item = f64>) -> Arc<[Measure]> {
+    seconds.into_iter().map(|lateness| Measure { lateness, speed: 1.0 }).collect()
 }

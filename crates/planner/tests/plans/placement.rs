@@ -452,7 +452,7 @@ fn a_lattice_is_placed_about_as_well_as_by_columns() {
 #[test]
 fn a_slow_machine_shows_in_the_old_plans_forecast_and_is_left_out_of_the_new() {
     let (step, cluster) = (SMALL.step(), cluster(2, 8, 2));
-    let costs = Costs { lags: [(MachineId(2), 0.05)].into(), ..Costs::default() };
+    let costs = Costs { measures: crate::late([0.0, 0.0, 0.05]), ..Costs::default() };
     let (old, new) = (plan(&step, &cluster).0, plan_with(&step, &cluster, Placer::Cost, &costs).unwrap().0);
     assert!(old.forecast.seconds < 0.01 && old.model.forecast(&cluster, &costs).seconds > 0.05);
     assert!(new.forecast.seconds < 0.01 && !new.machines.contains_key(&MachineId(2)));
@@ -461,8 +461,7 @@ fn a_slow_machine_shows_in_the_old_plans_forecast_and_is_left_out_of_the_new() {
 #[test]
 fn new_shards_go_to_parameter_tasks_even_if_their_machines_or_all_are_slow() {
     for machines in [1, 5] {
-        let costs =
-            Costs { lags: (0..machines).map(|id| (MachineId(id), 0.05)).collect(), ..Costs::default() };
+        let costs = Costs { measures: crate::late(vec![0.05; machines]), ..Costs::default() };
         for step in [SMALL.step(), irregular(100, 4, true)] {
             let (_, homes) = plan_with(&step, &cluster(2, 8, 2), Placer::Cost, &costs).unwrap();
             assert!(homes.iter().flatten().all(|home| home.machine == MachineId(0)));
@@ -474,7 +473,7 @@ fn new_shards_go_to_parameter_tasks_even_if_their_machines_or_all_are_slow() {
 fn new_shards_crowd_together_only_to_escape_a_machine_that_hardly_runs() {
     let (step, cluster) = (SMALL.step(), cluster(4, 8, 2));
     let on_first = |lags: &[f64]| {
-        let costs = Costs { lags: lags.iter().map(|&lag| (MachineId(0), lag)).collect(), ..Costs::default() };
+        let costs = Costs { measures: crate::late(lags.to_vec()), ..Costs::default() };
         let (_, homes) = plan_with(&step, &cluster, Placer::Cost, &costs).unwrap();
         homes.iter().filter(|it| it.len() > 1).flatten().filter(|home| home.machine == MachineId(0)).count()
     };

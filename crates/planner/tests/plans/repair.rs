@@ -11,7 +11,7 @@ use crate::equivalence::{random_cluster, seeds};
 use crate::models::Ranker;
 use crate::random_graph::{Rng, random_feeds, random_step};
 use crate::runner::Runner;
-use crate::shape::between_hosts;
+use crate::shape::{between_hosts, lateness_of};
 use crate::validate::{instructions, validate};
 use crate::{cluster, plan, plan_with};
 
@@ -138,8 +138,11 @@ fn after_a_loss_among_hundreds_of_machines_relays_keep_their_links_and_stay_even
     let (unsteady, mut left) = (|machine: usize| machine % 40 == 11, whole.clone());
     left.tasks.retain(|task| task.id.machine.0 < 80 || task.id.machine.0 % 20 != 7);
     let [before, after] = [7, 13].map(|period| {
-        let stolen = |machine| if unsteady(machine) { 0.3 } else { (machine % period) as f32 / 1000.0 };
-        Costs { stolen_shares: (0..480).map(stolen).collect(), ..between_hosts() }
+        let stolen = |machine| if unsteady(machine) { 0.3 } else { (machine % period) as f64 / 1000.0 };
+        Costs {
+            measures: crate::late((0..480).map(|machine| lateness_of(stolen(machine), 4))),
+            ..between_hosts()
+        }
     });
     let (first, homes) = plan_with(&step, &whole, Placer::Wide, &before).unwrap();
     let request = Request {

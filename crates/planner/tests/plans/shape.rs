@@ -409,8 +409,18 @@ fn on_one_host_a_step_has_one_frame_each_way_between_two_machines_and_one_messag
 
 /// The same, on hosts that steal time as those of a crowded cloud were seen to.
 pub fn on_crowded_hosts(cores: u32) -> Costs {
-    let stolen_shares = [0.17, 0.01, 0.45, 0.07, 0.33, 0.03, 0.56, 0.12, 0.24, 0.40, 0.02].repeat(100);
-    Costs { machine_cores: Some(cores), stolen_shares, ..between_hosts() }
+    let measures = crate::late((0..1100).map(|machine| lateness_of(stolen_share(machine), cores)));
+    Costs { machine_cores: Some(cores), measures, ..between_hosts() }
+}
+
+fn stolen_share(machine: u32) -> f64 {
+    [0.17, 0.01, 0.45, 0.07, 0.33, 0.03, 0.56, 0.12, 0.24, 0.40, 0.02][machine as usize % 11]
+}
+
+/// What a step lost there to a machine whose host stole this share of its time.
+pub fn lateness_of(stolen: f64, cores: u32) -> f64 {
+    let odds = stolen / (1.0 - stolen);
+    4e-3 / f64::from(cores) * (odds + odds * odds).powf(0.6)
 }
 
 /// The plan for ten times the main job.
@@ -440,9 +450,9 @@ fn on_hundreds_of_machines_all_relay_alike_and_dense_stripes_share_the_frames_of
 
 #[test]
 fn light_replicas_leave_most_of_a_thousand_machines_out_and_heavy_ones_do_not() {
-    let (plan, shares) = (tenfold(5, on_crowded_hosts(2)), on_crowded_hosts(2).stolen_shares);
+    let plan = tenfold(5, on_crowded_hosts(2));
     assert!((200..350).contains(&plan.machines.len()), "{}", plan.description);
-    assert!(plan.machines.keys().all(|machine| shares[machine.index()] < 0.2));
+    assert!(plan.machines.keys().all(|machine| stolen_share(machine.0) < 0.2));
     let costs = Costs { compute_scale: 1000.0, ..on_crowded_hosts(2) };
     let step = Ranker { towers: 1200, ..Ranker::FULL }.step();
     assert_eq!(plan_with(&step, &cluster(80, 1200, 4), Placer::Cost, &costs).unwrap().0.machines.len(), 320);
@@ -453,7 +463,7 @@ fn replicas_go_on_the_machines_whose_hosts_steal_least_and_a_repair_leaves_them_
     let (step, cluster, costs) = (&Ranker::FULL.step(), &cluster(80, 400, 8), &on_crowded_hosts(4));
     let (plan, homes) = plan_with(step, cluster, Placer::Cost, costs).unwrap();
     let (used, idle): (Vec<_>, Vec<_>) = (10..60).partition(|&id| plan.machines.contains_key(&MachineId(id)));
-    let share = |&id: &u32| costs.stolen_shares[id as usize];
+    let share = |&id: &u32| stolen_share(id);
     assert!(used.len() == 25 && used.iter().all(|it| idle.iter().all(|other| share(it) <= share(other))));
     let homes = &Vec::from_iter(homes.into_iter().map(Some));
     let request = Request {
@@ -473,7 +483,7 @@ fn replicas_go_on_the_machines_whose_hosts_steal_least_and_a_repair_leaves_them_
     let (repaired, _) =
         stepwise_planner::repair(&Request { cluster: &left, ..request }, &plan.precedent).unwrap();
     let new = repaired.machines.keys().filter(|it| !plan.machines.contains_key(it)).map(|it| share(&it.0));
-    assert!(new.eq(idle.iter().map(share).reduce(f32::min)), "the steadiest of the idle takes over");
+    assert!(new.eq(idle.iter().map(share).reduce(f64::min)), "the steadiest of the idle takes over");
 }
 
 #[test]
@@ -483,7 +493,7 @@ fn a_new_table_leaves_out_the_few_holders_that_stall_most_unless_the_plan_is_to_
     let (_, homes) = plan_with(&step, &cluster, Placer::Cost, &costs).unwrap();
     let holdings = Vec::from_iter(homes[0].chunk_by(|a, b| a.machine == b.machine));
     assert_eq!(holdings.len(), 35);
-    assert!(holdings.iter().all(|it| it.len() <= 5 && costs.stolen_shares[it[0].machine.index()] < 0.5));
+    assert!(holdings.iter().all(|it| it.len() <= 5 && stolen_share(it[0].machine.0) < 0.5));
     let (wide, _) = plan_with(&step, &cluster, Placer::Wide, &costs).unwrap();
     assert_eq!(wide.machines.values().map(|part| part.tasks.len()).sum::<usize>(), 160 + 64);
 }

@@ -79,9 +79,9 @@ pub struct Health {
     pub slow_link: Option<SlowLink>,
     /// The longest delays that the agent has seen since then.
     pub delays: Vec<Delay>,
-    /// The share of the time that its cores have lately wanted, for which its host has run something else.
+    /// How long something that came at a random moment would lately have waited for its host to let it run.
     #[serde(default)]
-    pub stolen_share: f32,
+    pub wake_delay: Duration,
 }
 
 /// A time for which something kept an agent waiting.
@@ -150,6 +150,28 @@ pub struct TaskHealth {
     pub is_overdue: bool,
     /// The time that it has spent running instructions in this life.
     pub busy_seconds: f64,
+    /// Its steps in this life, as of the end of a recent one.
+    #[serde(default)]
+    pub worked: Worked,
+}
+
+/// A count of steps, and the time that all of a task's threads have spent on them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Worked {
+    /// How many it has staged.
+    pub steps: u64,
+    /// The time in all, and apart from waits for a core.
+    pub nanos: [u64; 2],
+}
+
+impl Worked {
+    /// Those two times for each step since an earlier count, in seconds. It is `None` if the task has started again.
+    pub fn a_step_since(self, earlier: Self) -> Option<[f64; 2]> {
+        let steps = self.steps.checked_sub(earlier.steps).filter(|&steps| steps > 0)?;
+        let seconds =
+            |at: usize| Some(self.nanos[at].checked_sub(earlier.nanos[at])? as f64 / 1e9 / steps as f64);
+        Some([seconds(0)?, seconds(1)?])
+    }
 }
 
 /// Whether a task shows signs of life.

@@ -484,7 +484,15 @@ mod tests {
         let mut ask = |streams: &mut Streams, second| {
             let (opens, now) = (second == 0, Duration::from_secs(second));
             let (stream, resumes) = (StreamId(1), Vec::new());
-            let ask = StreamMessage::Ask { stream, shard, begins_pass: true, opens, base: None, resumes };
+            let ask = StreamMessage::Ask {
+                stream,
+                shard,
+                begins_pass: true,
+                opens,
+                base: None,
+                resumes,
+                is_urgent: false,
+            };
             let pieces =
                 streams.hear(TaskId { machine: MachineId(0), index: 0 }, ask, &mut shards, (now, 1 << 16));
             let arrived = StreamMessage::Ask {

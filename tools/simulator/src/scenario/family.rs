@@ -73,6 +73,8 @@ pub enum Family {
     Upgrades,
     /// Parameter tasks keep nearly all their rows on disks that may spoil them, among the clients and faults of another family.
     RowsOnDisk,
+    /// As in `training`, on like compute machines whose lateness and speed keep changing, so that plans are recast under faults.
+    Recasts,
 }
 
 impl std::fmt::Display for Family {

@@ -35,6 +35,18 @@ impl Scenario {
         Self { faults: TAKEOVERS.to_vec(), cue: None, longest_gap_ms, ..scenario }
     }
 
+    /// It keeps the faults and clients of its kind of training. Replicas have more machines than they need, or several each.
+    pub(super) fn draw_with_recasts(random: &mut Random) -> Self {
+        let draw = if random.chance(0.5) { Self::draw_with_takeovers } else { Self::draw_with_training };
+        let mut scenario = draw(random);
+        for _ in 0..random.one_of([0, 0, 3, 12]) {
+            let index = scenario.machines.len();
+            scenario.machines.push(MachineSpec::draw_alike(index, (TaskKind::Compute, 1), random));
+        }
+        (scenario.pace.has_moods, scenario.settings.least_gain_percent) = (true, -100);
+        scenario
+    }
+
     pub(super) fn draw_with_lanes(random: &mut Random) -> Self {
         use Family::{Amnesia, Copies, LateReports, OldDisks, Plain, SlowSteps, Takeovers, Training, Zones};
         let kind = random.one_of([

@@ -84,6 +84,8 @@ pub struct Pace {
     pub has_lanes: bool,
     /// Whether clients put tiny feeds in parcels.
     pub has_parcels: bool,
+    /// Whether machines report a lateness and a speed that keep changing.
+    pub has_moods: bool,
     /// When every master has come to read the newest version of the log.
     pub upgraded_at: Duration,
     /// With none, no work is large enough to be divided or to leave its thread.
@@ -126,6 +128,7 @@ impl Scenario {
             Family::Names => Self::draw_with_names(random),
             Family::NamedBackups => Self::draw_with_backups(random).with_namer(NAME_ONLY, random),
             Family::RowsOnDisk => Self::draw_with_rows_on_disk(random),
+            Family::Recasts => Self::draw_with_recasts(random),
             Family::Upgrades => Self::draw_with_upgrade(random).1,
         }
     }
@@ -251,6 +254,7 @@ impl Pace {
             planner: micros([500, 10_000, 200_000]),
             has_lanes: false,
             has_parcels: false,
+            has_moods: false,
             upgraded_at: Duration::ZERO,
             thresholds: None,
             memory_beside_disk: None,

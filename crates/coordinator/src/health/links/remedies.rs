@@ -17,8 +17,8 @@ const MOST_AVOIDED_LINKS: usize = 8;
 /// A machine's shards move away after this many recent failures of links that plans cannot go round. That can take minutes, so it
 /// takes more than any other remedy.
 const FLAPS_TO_EVACUATE: u32 = 2 * FLAPS;
-/// A link that is sometimes prompt is not blamed if the host of either end steals more than this share of its time.
-const STOLEN_SHARE_OF_A_STALLING_HOST: f32 = 0.1;
+/// A link that is sometimes prompt is not blamed if either end wakes later than this on average.
+const WAKE_DELAY_OF_A_STALLING_HOST: Duration = Duration::from_micros(150);
 
 impl Context {
     /// Finds the links that are slow. A machine that is slow or busy is late to all of its peers alike, so a link counts only if
@@ -29,7 +29,7 @@ impl Context {
             machine.health.slow_link.filter(|_| self.health.straggler(id).is_none())
         };
         let stalls = |id: MachineId| {
-            self.members.machines[id.index()].health.stolen_share > STOLEN_SHARE_OF_A_STALLING_HOST
+            self.members.machines[id.index()].health.wake_delay > WAKE_DELAY_OF_A_STALLING_HOST
         };
         let confirm = |&one: &MachineId| {
             let ours = report(one).filter(|it| one < it.peer)?;

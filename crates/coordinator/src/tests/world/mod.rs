@@ -70,7 +70,7 @@ pub struct Agent {
     /// The last lease that it was given for each upload.
     pub leases: BTreeMap<UploadId, Duration>,
     pub task_lag: Duration,
-    pub stolen_share: f32,
+    pub wake_delay: Duration,
     pub slow_link: Option<SlowLink>,
     pub plans: BTreeSet<stepwise_protocol::PlanId>,
     /// Those of its newest plan.
@@ -585,7 +585,7 @@ impl World {
             tasks: [task].into_iter().chain(idle).collect(),
             is_halting: self.agents[machine].downtime.is_mostly_down(),
             task_lag: self.agents[machine].task_lag,
-            stolen_share: self.agents[machine].stolen_share,
+            wake_delay: self.agents[machine].wake_delay,
             slow_link: self.agents[machine].slow_link,
             unreachable: self.agents[machine].unreachable.clone(),
             ..Health::default()

@@ -38,7 +38,10 @@ impl<'a> Problem<'a> {
                 .cluster
                 .tasks
                 .iter()
-                .map(|task| flow.costs.stretch(task.id) / task.spec.speed)
+                .map(|task| {
+                    flow.costs.stretch(task.id)
+                        / (task.spec.speed * flow.costs.measure(task.id.machine).speed)
+                })
                 .collect(),
             free_bytes: room.free_bytes.clone(),
             busy: room.busy.clone(),

@@ -2,6 +2,7 @@
 
 mod leader;
 mod mesh;
+mod mood;
 mod task;
 mod threads;
 
@@ -41,6 +42,7 @@ pub struct Machine {
     has_turn_coming: bool,
     has_worked: bool,
     has_notice: bool,
+    mood: mood::Mood,
 }
 
 impl Machine {
@@ -93,6 +95,7 @@ impl Machine {
             has_turn_coming: false,
             has_worked: false,
             has_notice: false,
+            mood: mood::Mood::default(),
         }
     }
 
@@ -298,7 +301,10 @@ impl Machine {
         let stalled = std::mem::take(&mut self.mesh.stalled).into_iter().collect();
         let silences = std::mem::take(&mut self.mesh.silences).into_iter().collect();
         let is_halting = self.downtime.is_mostly_down();
-        let health = Health { round_trips, stalled, silences, is_halting, ..self.join.health.clone() };
+        let mut health = Health { round_trips, stalled, silences, is_halting, ..self.join.health.clone() };
+        if env.pace.has_moods {
+            self.mood.color(&mut health, &mut env.random);
+        }
         let reports = self.agent.heartbeat(health, is_regular);
         reports.into_iter().for_each(|report| self.leader.report(report, env));
     }

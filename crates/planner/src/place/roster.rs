@@ -1,0 +1,226 @@
+//! Which machines a step uses, by their measured lateness and speed.
+//!
+//! A step waits for the latest of all its machines, and each sends a whole gradient of every dense variable. So it does without a machine
+//! that is late if that pays, and light replicas may be quicker on only the steadier ones. `shares` then divides the replicas among them.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use stepwise_graph::{NodeId, Op, TaskKind};
+use stepwise_program::{Homes, MachineId, Precedent, TaskId};
+use stepwise_trace::lag::CRAWLING_LAG;
+
+use super::shares::{self, Crew, Tower};
+use super::{Placement, shard_bytes};
+use crate::flow::Flow;
+use crate::{Cluster, Costs, Task};
+
+/// Replicas on no more machines than this stay on all of them, unless one is late.
+const MOST_MACHINES_UNPACKED: usize = 12;
+/// Replicas may go on fewer machines if their work and their wait for the latest would fall to this share.
+const WORTH_FEWER_MACHINES: f64 = 0.95;
+/// A machine that has replicas already counts as this much less late than it is, so that noise moves none.
+pub(super) const FOR_AN_INCUMBENT: f64 = 0.5;
+/// With fewer parameter machines than this, all are given shards however their hosts stall them.
+const FEWEST_HOLDERS_TO_CHOOSE_AMONG: usize = 32;
+/// One parameter machine in this many may be given no shards because its host stalls it.
+const HOLDERS_FOR_EACH_SHUNNED: usize = 8;
+/// So may up to half of them, if that leaves this many.
+const AMPLE_HOLDERS: usize = 64;
+/// A parameter machine may be given no new variable's shards if its lateness is over this many seconds.
+const SHUNNED_LATENESS: f64 = 1e-3;
+
+/// The late machines that a step should do without. Only those that compute cost it anything to leave.
+pub(super) fn machines_to_leave(cluster: &Cluster, costs: &Costs) -> BTreeSet<MachineId> {
+    let computing = machines_of(cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute));
+    let late = machines_of(cluster.tasks.iter()).into_iter().filter(|&it| costs.measure(it).is_late());
+    let (mut late, mut left): (Vec<_>, Vec<_>) = late.partition(|it| computing.binary_search(it).is_ok());
+    late.sort_by_key(|&machine| Reverse(costs.measure(machine).lateness.to_bits()));
+    let lags = Vec::from_iter(late.iter().map(|&machine| costs.measure(machine).lateness));
+    left.extend(&late[..worth_leaving(&lags, computing.len(), costs.usual_seconds)]);
+    left.into_iter().collect()
+}
+
+/// For how many of these lags, the longest first, it pays to leave out a machine. The step takes so many `seconds` on all of them.
+fn worth_leaving(lags: &[f64], machines: usize, seconds: f64) -> usize {
+    // The lag of one that hardly runs, or keeps failing, says only how long it stops for, and not how often.
+    let least = lags.iter().take_while(|&&lag| lag >= CRAWLING_LAG.as_secs_f64()).count();
+    let time =
+        |left: usize| lags.get(left).unwrap_or(&0.0) + seconds * machines as f64 / (machines - left) as f64;
+    (least..=lags.len()).min_by(|&one, &other| time(one).total_cmp(&time(other))).unwrap_or(least)
+}
+
+impl Placement {
+    /// Gives each slow machine only its share of the replicas.
+    pub fn with_shares(self, flow: &Flow, cluster: &Cluster) -> Self {
+        self.respread(flow, |_, spread, tower| shares::deal(spread, tower, cluster, flow.costs))
+    }
+
+    /// Raises the replicas on each machine to a power of two, so that at least a third of their machines are left out. Gives `None`
+    /// if the stalls that this avoids would not even make up for the longer work.
+    pub fn packed(&self, flow: &Flow, cluster: &Cluster) -> Option<Self> {
+        let pack = |_, spread: &[TaskId], tower: Tower| pack(spread, tower, &[], cluster, flow.costs);
+        let packed = self.clone().respread(flow, pack).with_shares(flow, cluster);
+        (packed.work_and_stalls(flow) < WORTH_FEWER_MACHINES * self.work_and_stalls(flow)).then_some(packed)
+    }
+
+    /// Packs the replicas on about as many machines as a precedent had, and leaves as many as it can where they were.
+    pub(super) fn packed_like(self, precedent: &Precedent, flow: &Flow, cluster: &Cluster) -> Self {
+        self.respread(flow, |first, spread, tower| {
+            let before = precedent.spread_of(&[first]).filter(|before| before.len() == spread.len())?;
+            let pack = |spread: &[TaskId]| pack(spread, tower, before, cluster, flow.costs);
+            let distance = |spread: &Vec<TaskId>| {
+                (count_machines(spread) as f64 / count_machines(before) as f64).ln().abs().to_bits()
+            };
+            std::iter::successors(Some(spread.to_vec()), |spread| pack(spread)).min_by_key(distance)
+        })
+    }
+
+    /// Changes each spread, given the first node that has it, unless `change` gives `None`.
+    fn respread(
+        mut self,
+        flow: &Flow,
+        change: impl Fn(NodeId, &[TaskId], Tower) -> Option<Vec<TaskId>>,
+    ) -> Self {
+        let changed = self.towers(flow).into_iter().filter_map(|(first, spread, tower)| {
+            Some((Arc::as_ptr(spread), Arc::from(change(first, spread, tower)?)))
+        });
+        let changed: FxHashMap<_, Arc<[TaskId]>> = changed.collect();
+        for spread in self.spreads.iter_mut().flatten() {
+            *spread = changed.get(&Arc::as_ptr(spread)).unwrap_or(spread).clone();
+        }
+        self
+    }
+
+    /// Each spread, with the first node that has it and what one of its replicas takes.
+    fn towers(&self, flow: &Flow) -> Vec<(NodeId, &Arc<[TaskId]>, Tower)> {
+        let (mut towers, mut positions) = (Vec::new(), FxHashMap::default());
+        for (id, node) in flow.nodes() {
+            let Some(spread) = &self.spreads[id.index()] else { continue };
+            let position = *positions.entry(Arc::as_ptr(spread)).or_insert(towers.len());
+            if position == towers.len() {
+                towers.push((id, spread, Tower::default()));
+            }
+            let tower: &mut Tower = &mut towers[position].2;
+            tower.seconds += flow.seconds(id) + flow.costs.instruction_seconds;
+            if matches!(node.op, Op::ReplicaSum) {
+                tower.summed_bytes += flow.bytes(id.into()) as f64;
+            }
+        }
+        towers
+    }
+
+    /// The seconds that the replicas take on an average machine, and those that a step loses to late machines.
+    fn work_and_stalls(&self, flow: &Flow) -> f64 {
+        let costs = flow.costs;
+        let mut machines = BTreeMap::from_iter(self.homes.iter().flatten().map(|home| (home.machine, 1.0)));
+        let mut seconds = 0.0;
+        for (_, spread, tower) in self.towers(flow) {
+            let cores =
+                costs.machine_cores.map_or(usize::MAX, |cores| cores as usize * count_machines(spread));
+            let cores = costs.shared_cores.map_or(cores, |cores| cores as usize);
+            let tasks = BTreeSet::from_iter(spread.iter()).len();
+            seconds += tower.seconds * spread.len() as f64 / cores.min(tasks) as f64;
+            machines.extend(spread.iter().map(|task| (task.machine, 1.0)));
+        }
+        seconds + costs.lateness(&machines) / f64::from(flow.overlap)
+    }
+}
+
+/// The machines that would finish soonest each get the replicas that they had `before`, or else the best come last, as owners do.
+fn pack(
+    spread: &[TaskId],
+    tower: Tower,
+    before: &[TaskId],
+    cluster: &Cluster,
+    costs: &Costs,
+) -> Option<Vec<TaskId>> {
+    let mut crews = Crew::all_in(spread, tower, cluster, costs);
+    if crews.len() <= MOST_MACHINES_UNPACKED {
+        return None;
+    }
+    let each = (3 * spread.len()).div_ceil(2 * crews.len()).next_power_of_two();
+    let incumbents = BTreeSet::from_iter(before.iter().map(|task| task.machine));
+    crews.sort_by_cached_key(|crew| {
+        let weight = if incumbents.contains(&crew.machine()) { FOR_AN_INCUMBENT } else { 1.0 };
+        (crew.seconds_for(each) + weight * costs.unsteadiness(crew.machine())).to_bits()
+    });
+    crews.truncate(spread.len().div_ceil(each));
+    let mut incumbent = |seat: usize| {
+        let machine = before.get(seat * each)?.machine;
+        crews.iter().position(|crew| crew.machine() == machine).map(|at| crews.remove(at))
+    };
+    let seats = Vec::from_iter((0..spread.len().div_ceil(each)).map(&mut incumbent));
+    let seated = seats.into_iter().map(|seat| seat.or_else(|| crews.pop()).expect("there are enough"));
+    Some(seated.flat_map(|crew| crew.tasks_for(each)).take(spread.len()).collect())
+}
+
+fn count_machines(spread: &[TaskId]) -> usize {
+    BTreeSet::from_iter(spread.iter().map(|task| task.machine)).len()
+}
+
+/// The parameter machines that a step's new variables should do without. Among many, a few stall far more than the rest, and the
+/// others lose less by taking their shards than by waiting for them. There are none unless the rest have memory to spare.
+pub(crate) fn shunned_holders(
+    flow: &Flow,
+    cluster: &Cluster,
+    homes: &[Option<Homes>],
+) -> BTreeSet<MachineId> {
+    let new = flow.graph.variables().iter().zip(homes).filter(|(_, homes)| homes.is_none());
+    let bytes: f64 = new.map(|(it, _)| shard_bytes(&[it], 0) as f64 * f64::from(it.shards)).sum();
+    let free_bytes: f64 = holders(cluster).map(|task| task.free_bytes() as f64).sum();
+    let most = |count: usize| match 4.0 * bytes <= free_bytes {
+        true => count.saturating_sub(AMPLE_HOLDERS).clamp(count / HOLDERS_FOR_EACH_SHUNNED, count / 2),
+        false => 0,
+    };
+    latest_holders(cluster, flow.costs, SHUNNED_LATENESS, most)
+}
+
+/// The machines that shards should not be moved to for the sake of evenness. They are more than new variables do without, so that
+/// a small change in one's stalls moves nothing.
+pub fn unsteady_holders(cluster: &Cluster, costs: &Costs) -> BTreeSet<MachineId> {
+    latest_holders(cluster, costs, SHUNNED_LATENESS / 2.0, |count| count * 2 / 3)
+}
+
+fn latest_holders(
+    cluster: &Cluster,
+    costs: &Costs,
+    least_lateness: f64,
+    most: impl Fn(usize) -> usize,
+) -> BTreeSet<MachineId> {
+    let mut machines = machines_of(holders(cluster));
+    let most = if machines.len() < FEWEST_HOLDERS_TO_CHOOSE_AMONG { 0 } else { most(machines.len()) };
+    machines.retain(|&machine| costs.measure(machine).lateness > least_lateness);
+    machines.sort_by_key(|&machine| Reverse(costs.measure(machine).lateness.to_bits()));
+    machines.into_iter().take(most).collect()
+}
+
+fn holders(cluster: &Cluster) -> impl Iterator<Item = &Task> {
+    cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Parameter && !task.spare)
+}
+
+fn machines_of<'a>(tasks: impl Iterator<Item = &'a Task>) -> Vec<MachineId> {
+    let mut machines = Vec::from_iter(tasks.map(|task| task.id.machine));
+    machines.dedup();
+    machines
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn as_many_are_left_out_as_pays() {
+        let left = [0.01, 0.5, 60.0].map(|seconds| worth_leaving(&[0.4, 0.1, 0.02, 0.02], 12, seconds));
+        assert_eq!(left, [4, 2, 1]);
+    }
+
+    #[test]
+    fn mild_noise_on_many_machines_costs_a_long_step_none_of_them() {
+        let noise = Vec::from_iter((0..28).map(|rank| 0.059 - f64::from(rank) * 0.0007));
+        assert_eq!(worth_leaving(&noise, 200, 1.0), 0);
+        assert_eq!(worth_leaving(&[&[0.3], &noise[..]].concat(), 200, 1.0), 1);
+    }
+}
