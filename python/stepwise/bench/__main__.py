@@ -148,6 +148,12 @@ def parser() -> argparse.ArgumentParser:
         help="restart every machine and master in turn, with SIGTERM, over 300 s unless told; "
         "with --connect, that is up to you",
     )
+    add(
+        "--slow-share",
+        type=SHARE,
+        metavar="SHARE",
+        help="of the compute machines, to hold to half speed from 20%% of the run on",
+    )
     add("--upgrade-to", type=_executable, metavar="FILE", help="what the nodes of --rolling come back as")
     add("--final-save", action="store_true", help="save once more, after the timed run")
     add("--verify", action="store_true", help="replay serially, and compare every fetch and variable")

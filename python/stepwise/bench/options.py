@@ -64,6 +64,7 @@ class Options:
     faults: bool = False
     churn: bool = False
     rolling: bool = False
+    slow_share: float = 0.0
     upgrade_to: str | None = None
     final_save: bool = False
     verify: bool = False
@@ -80,6 +81,8 @@ class Options:
             raise InvalidRequest(f"--delay is for {', '.join(DELAYED)}, and not for {self.name}")
         if self.upgrade_to is not None and (not self.rolling or self.connect is not None):
             raise InvalidRequest("--upgrade-to is for --rolling, on a cluster that the benchmark starts")
+        if self.slow_share and (self.connect is not None or self.time_limit is None):
+            raise InvalidRequest("--slow-share needs --seconds, and a cluster that the benchmark starts")
         if self.name in ("dlrm", "tables"):
             object.__setattr__(self, "input", "parquet")
         if (self.hostile or self.has_strikes) and self.copies is None:

@@ -18,6 +18,7 @@ from stepwise.bench.night import bad_night
 from stepwise.bench.prefetch import Prefetcher
 from stepwise.bench.rows_on_disk import write_every_row
 from stepwise.bench.site import Site
+from stepwise.bench.slow import slow_machines
 from stepwise.bench.usage import Sample
 
 DRAIN = -1
@@ -79,6 +80,7 @@ def train(site: Site, clients: Sequence[Client]) -> Record:
         driver = _Driver(site, clients, feeders, roles, Record(steps, time.monotonic()))
         stack.callback(driver.stopped.set)
         stack.enter_context(bad_night(site, driver.record.began, driver.record.seen.__len__))
+        stack.enter_context(slow_machines(site, driver.record.began))
         stack.enter_context(churn(site, driver.record.began, driver.record.struck))
         # One client stays on this thread, where Ctrl-C reaches it at once.
         if len(clients) == 1:
