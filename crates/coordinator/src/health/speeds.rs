@@ -7,9 +7,11 @@ use stepwise_program::MachineId;
 
 use super::penalty::Penalty;
 
-/// A machine's speed changes once two samples running have differed from it by this factor.
+/// A machine's speed changes once samples have kept differing from it by this factor.
 const NOTABLE: f64 = 1.3;
-/// A slow machine is back at full speed once two samples running have been this near to it.
+/// They must be at least two, and cover this long. A core is a third slower whenever the one that it shares is busy.
+const LASTING: Duration = Duration::from_secs(2);
+/// A slow machine is back at full speed once they have kept this near to it.
 const NEARLY_FULL: f64 = 0.87;
 /// No machine counts as slower than this.
 const LEAST: f64 = 0.05;
@@ -25,7 +27,8 @@ pub struct Speeds(BTreeMap<MachineId, Record>);
 struct Record {
     /// It is `None` at full speed.
     speed: Option<f64>,
-    last_sample: Option<f64>,
+    /// Whether the latest samples have been above it or below, and since when.
+    streak: Option<(bool, Duration)>,
     expires_at: Duration,
     /// When it was last taken to be quicker than before.
     rose_at: Option<Duration>,
@@ -43,21 +46,28 @@ impl Speeds {
         let (speed, sample) = (self.of(machine), sample.clamp(LEAST, 1.0));
         let record = self.0.entry(machine).or_default();
         record.expires_at = now + TRIED_AGAIN_AFTER + 3 * span;
-        let Some(before) = record.last_sample.replace(sample) else { return };
-        let (least, most) = (sample.min(before), sample.max(before));
-        if most * NOTABLE < speed {
-            if record.rose_at.take().is_some_and(|at| now - at < RELAPSE_WITHIN + 8 * span) {
-                record.held_until = record.penalty.impose(now);
-            }
-            record.speed = Some(sample);
-        } else if speed < 1.0 && now >= record.held_until && least > NEARLY_FULL.min(speed * NOTABLE) {
-            (record.speed, record.rose_at) = (Some(sample).filter(|&it| it < NEARLY_FULL), Some(now));
+        let is_above = speed < 1.0 && sample > NEARLY_FULL.min(speed * NOTABLE);
+        if !is_above && sample * NOTABLE >= speed {
+            record.streak = None;
+            return;
         }
+        let Some((_, since)) = record.streak.filter(|&(was_above, _)| was_above == is_above) else {
+            record.streak = Some((is_above, now.saturating_sub(span)));
+            return;
+        };
+        if now - since < LASTING || is_above && now < record.held_until {
+            return;
+        }
+        let rose_at = std::mem::replace(&mut record.rose_at, is_above.then_some(now));
+        if !is_above && rose_at.is_some_and(|at| now - at < RELAPSE_WITHIN + 8 * span) {
+            record.held_until = record.penalty.impose(now);
+        }
+        (record.speed, record.streak) = (Some(sample).filter(|&it| it < NEARLY_FULL), None);
     }
 
     pub fn forget_old(&mut self, now: Duration) {
         for record in self.0.values_mut().filter(|it| now >= it.expires_at.max(it.held_until)) {
-            record.last_sample = None;
+            record.streak = None;
             if record.speed.take().is_some() {
                 record.rose_at = Some(now);
             }

@@ -19,6 +19,8 @@ const LOOKS_AT_A_SLOWDOWN: u32 = 10;
 /// A pace this many times slower than the plan's best never becomes the norm: if the looks find nothing, they begin
 /// again.
 const COLLAPSE: f64 = 4.0;
+/// At such a pace a window ends after this long, with a quarter of its steps, since remedies are waiting for it.
+const LONGEST_COLLAPSED_WINDOW: Duration = Duration::from_secs(2);
 
 /// How one installation of a plan is doing.
 #[derive(Debug, Default)]
@@ -91,7 +93,12 @@ impl Pace {
     }
 
     /// Counts a step, and gives the window that it ends, if any.
-    pub(super) fn count(&mut self, cx: &Context, launched: Duration) -> Option<Window> {
+    pub(super) fn count(
+        &mut self,
+        cx: &Context,
+        launched: Duration,
+        usual_seconds: Option<f64>,
+    ) -> Option<Window> {
         let busy = cx.now - launched.max(std::mem::replace(&mut self.last_commit, cx.now));
         for window in std::iter::once(&mut self.window).chain(self.since.as_mut().map(|since| &mut since.own))
         {
@@ -101,7 +108,12 @@ impl Pace {
                 flown: window.flown + (cx.now - launched),
             };
         }
-        if self.window.steps < cx.settings.window_steps || self.window.busy < cx.settings.window {
+        let has_collapsed = self.window.busy >= LONGEST_COLLAPSED_WINDOW
+            && 4 * self.window.steps >= cx.settings.window_steps
+            && usual_seconds.is_some_and(|usual| self.window.seconds() > Some(COLLAPSE * usual));
+        if self.window.steps < cx.settings.window_steps && !has_collapsed
+            || self.window.busy < cx.settings.window
+        {
             return None;
         }
         (self.windows, self.unreviewed) = (self.windows + 1, self.unreviewed + 1);

@@ -91,7 +91,7 @@ pub(super) struct Tuning {
     pub recasts: Recasts,
     /// Whether its present plan is a recast of the one before.
     is_recast: bool,
-    /// The best pace of the last plan that has had one measured.
+    /// The best pace of the last plan that has had one measured, or of an earlier one if a late machine holds that up.
     usual_seconds: Option<f64>,
     /// The forecast for its last plan, or zero.
     pub forecast_seconds: f64,
@@ -252,8 +252,11 @@ impl Plans {
         if let Some(layout) = entry.layout.as_ref().filter(|layout| !layout.is_provisional) {
             tuning.pace.stopwatch.count(cx, &layout.plan);
         }
-        let window = tuning.pace.count(cx, launched)?;
-        tuning.usual_seconds = tuning.pace.best_seconds;
+        let window = tuning.pace.count(cx, launched, tuning.usual_seconds)?;
+        // Otherwise a late machine that no plan can leave would soon be excused for a lag that is short beside the steps.
+        let is_held_up = entry.layout.as_ref().is_some_and(|layout| slow_machines(cx, layout) > 0);
+        let earlier = tuning.usual_seconds.filter(|_| is_held_up);
+        tuning.usual_seconds = tuning.pace.best_seconds.into_iter().chain(earlier).reduce(f64::min);
         let sample =
             PaceSample { step, plan, steps: window.steps, seconds: window.seconds()?, ended_at: cx.now };
         cx.health.note_pace(sample, |machine| {
