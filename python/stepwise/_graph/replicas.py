@@ -14,6 +14,8 @@ from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit
 from stepwise._graph.update import Update
 from stepwise._ops.base import Like, cast, promoted, pure, tensor
+from stepwise._ops.elementwise import maximum
+from stepwise._ops.reductions import cumsum
 
 _JOIN, _SUM, _SPLIT_BY = encode("Join"), encode("ReplicaSum"), encode("SplitBy")
 
@@ -33,7 +35,9 @@ class Ragged(NamedTuple):
     lengths: Any
 
 
-def replicate(f: Callable[..., Any], n: int, *, transfer_dtype: Any = "float32") -> Callable[..., Any]:
+def replicate(
+    f: Callable[..., Any], n: int, *, balance: Like | None = None, transfer_dtype: Any = "float32"
+) -> Callable[..., Any]:
     """`f`, run on `n` slices of a batch. It is traced once, however many replicas there are.
 
     Each argument's first axis is split as `numpy.array_split` does, and the results are concatenated; scalar
@@ -43,6 +47,11 @@ def replicate(f: Callable[..., Any], n: int, *, transfer_dtype: Any = "float32")
     example, and take the mean outside.
 
     An `sw.Ragged` is split by example: its lengths as any other argument, and its values to match them.
+
+    `balance` has an integer for each example, such as the length of its history. Each replica then gets
+    consecutive examples with about the same total, so the slices differ in size and the results keep their
+    order. The same lengths always give the same slices. Sums over them may differ in their last bits from
+    those without it.
 
     Values cross between replicas through `sw.all_sum` and `sw.all_gather`, or by passing the results of one
     replicated function to the next.
@@ -55,18 +64,31 @@ def replicate(f: Callable[..., Any], n: int, *, transfer_dtype: Any = "float32")
     if dtype.name not in ("float32", "bfloat16"):
         raise graph_error("replicate", f"the transfer_dtype is float32 or bfloat16, not {dtype}")
     n = as_int(n, "replicate", "the number of replicas", range(1, 2**32))
-    split = encode({"Split": {"replicas": n}})
 
     @functools.wraps(f)
     def replicated(*args: Any, **kwargs: Any) -> Any:
         if current.get() is not None:
             raise graph_error("replicate", "replicas cannot be nested")
-        args, kwargs = _split(lambda x: emit(split, [x]), (args, kwargs))
+        args, kwargs = _split(_splitter(n, balance), (args, kwargs))
         half = transfers.HalfTransfers(n) if dtype.name == "bfloat16" else None
         with setting(current, n), setting(transfers.current, half):
             return _map(all_gather, f(*args, **kwargs))
 
     return replicated
+
+
+def _splitter(n: int, balance: Like | None) -> Callable[[Tensor], Tensor]:
+    """What divides a tensor that has a row for each example."""
+    evenly = encode({"Split": {"replicas": n}})
+    if balance is None:
+        return lambda x: emit(evenly, [x])
+    lengths = tensor(balance, "replicate")
+    if lengths.ndim != 1 or lengths.dtype.kind != "i":
+        raise graph_error("replicate", f"balance needs an integer for each example, not {lengths!r}")
+    # An empty example is not free.
+    ends = cumsum(maximum(cast(lengths, dtypes.int64), 1))
+    count = emit(evenly, [pure("balance", ends, parts=n)]).sum()
+    return lambda x: emit(_SPLIT_BY, [x, count])
 
 
 def _split(split: Callable[[Tensor], Tensor], tree: Any) -> Any:

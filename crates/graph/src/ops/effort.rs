@@ -91,6 +91,7 @@ impl Pure {
                 let row = values.shape().iter().skip(ids.shape().len());
                 read() + shaped(&[*segments], lengths) * elements(row)
             }
+            (Self::Balance(op), _) => op.parts as f64 * super::balance::SEARCHES_A_PART,
             (Self::Repeat(_), [x, counts]) => read() + total(counts) * beside_axis(x, 0),
             (Self::Pad(op), [x]) => {
                 let padded = |(&length, &(before, after))| length as f64 + before as f64 + after as f64;

@@ -8,6 +8,7 @@
 //! the data inputs. So nothing ever waits for a whole tensor only to learn its length.
 
 mod backward;
+mod balance;
 mod basic;
 mod binary;
 mod choose;
@@ -38,6 +39,7 @@ use stepwise_tensor::{DType, MAX_RANK, Result, Tensor, ensure};
 
 use self::backward::Backward;
 pub use self::backward::{Builder, Call};
+pub use self::balance::Balance;
 pub use self::basic::{Cast, Check, Identity, NoGradient, Select, StopGradient, Widen};
 pub use self::binary::Binary;
 pub use self::choose::Choose;
@@ -176,6 +178,7 @@ operations! {
     ListAbsent = "list_absent",
     Choose = "choose",
     Widen = "widen",
+    Balance = "balance",
 }
 
 impl Pure {

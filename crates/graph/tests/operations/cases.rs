@@ -323,6 +323,10 @@ impl Sampler {
                 inputs.push(self.ids(&shape[..shape.len().min(1)], 3));
                 Repeat {}.into()
             }
+            _ if self.one_in(3) => {
+                inputs[0] = self.tensor(DType::I64, &shape[..shape.len().min(1)]);
+                Balance { parts: self.usually(length) }.into()
+            }
             _ => Unique {}.into(),
         }
     }
