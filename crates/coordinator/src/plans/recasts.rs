@@ -15,7 +15,7 @@ use crate::health::Penalty;
 /// A plan is recast for its machines' lateness at most this often.
 const EVERY: Duration = Duration::from_secs(2);
 /// That time doubles with each recast that finds nothing better, up to this many times.
-const MOST_DOUBLINGS: u32 = 3;
+const MOST_DOUBLINGS: u32 = 2;
 /// It takes a change in some machine's lateness of this share of a step.
 const NOTABLE_SHARE: f64 = 0.02;
 /// After a recast, none is begun for this many times as long as it took.
@@ -96,8 +96,12 @@ impl Recasts {
         self.due_at = self.due_at.max(now + EVERY * (1 << self.futile));
     }
 
-    /// Notes that a recast plan has proved slower than the one before.
-    pub fn note_failure(&mut self, now: Duration) {
-        self.due_at = self.penalty.impose(now);
+    /// Notes whether a recast plan has proved slower than the one before. Hosts drift, so only failures in a row add up.
+    pub fn end_trial(&mut self, was_slower: bool, now: Duration) {
+        if was_slower {
+            self.due_at = self.penalty.impose(now);
+        } else {
+            self.penalty = Penalty::default();
+        }
     }
 }

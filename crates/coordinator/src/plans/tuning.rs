@@ -188,6 +188,16 @@ impl Tuning {
         let latest = self.pace.stopwatch.step_seconds.filter(|_| is_recast);
         (self.trial, self.is_recast) = (old.zip(paces.chain(latest).reduce(f64::max)), is_recast);
     }
+
+    /// Ends a trial that has lasted long enough. Gives the old plan and its pace if the new one has proved slower.
+    fn end_trial(&mut self, now: Duration) -> Option<(Layout, f64)> {
+        let trial = self.trial.take_if(|_| self.pace.windows >= TRIAL_WINDOWS)?;
+        let was_slower = self.pace.best_seconds.is_some_and(|seconds| seconds > TRIAL_MARGIN * trial.1);
+        if self.is_recast {
+            self.recasts.end_trial(was_slower, now);
+        }
+        was_slower.then_some(trial)
+    }
 }
 
 /// The placers that are kept for comparison stay as they are.
@@ -269,9 +279,7 @@ impl Plans {
         let is_new = tuning.pace.reviews < REVIEWS_BEFORE_SEARCH && cx.slack().factor() == 1;
         let has_model = entry.layout.as_ref().is_some_and(|layout| !layout.is_outline);
         let can_review = is_free && has_model && (is_rested || is_new);
-        if tuning.pace.windows >= TRIAL_WINDOWS
-            && let Some((old, old_seconds)) = tuning.trial.take()
-            && tuning.pace.best_seconds.is_some_and(|seconds| seconds > TRIAL_MARGIN * old_seconds)
+        if let Some((old, old_seconds)) = tuning.end_trial(cx.now)
             && old.is_usable(cx)
             // A machine that stops now and then can show a good window, and nothing would move the work off it again.
             && slow_machines(cx, &old) <= entry.layout.as_ref().map_or(0, |new| slow_machines(cx, new))
@@ -281,9 +289,7 @@ impl Plans {
                 seconds = tuning.pace.best_seconds,
                 "went back to a step's earlier plan"
             );
-            if tuning.is_recast {
-                tuning.recasts.note_failure(cx.now);
-            } else {
+            if !tuning.is_recast {
                 tuning.failed_trials += 1;
                 tuning.searched_seconds = Some(old.plan.forecast.seconds);
                 tuning.searched_lateness = old.plan.forecast.lateness;

@@ -309,7 +309,7 @@ impl Shards {
         let is_dispensable = match cx.health.stutter(task.machine) {
             None => false,
             // The link to another zone may be thin, and a copy there is worth the wait.
-            Some(Stutter::Likely) => cx.zone(task.machine) == cx.zone(best),
+            Some(Stutter::Likely) => cx.label(task.machine) == cx.label(best),
             Some(Stutter::Certain) => true,
         };
         let suspect = Suspect::Task(task);

@@ -30,7 +30,7 @@ const HOLDERS_FOR_EACH_SHUNNED: usize = 8;
 /// So may up to half of them, if that leaves this many.
 const AMPLE_HOLDERS: usize = 64;
 /// A parameter machine may be given no new variable's shards if its lateness is over this many seconds.
-const SHUNNED_LATENESS: f64 = 1e-3;
+const SHUNNED_LATENESS: f64 = 0.3e-3;
 
 /// The late machines that a step should do without. Only those that compute cost it anything to leave.
 pub(super) fn machines_to_leave(cluster: &Cluster, costs: &Costs) -> BTreeSet<MachineId> {

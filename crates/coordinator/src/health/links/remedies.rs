@@ -18,7 +18,7 @@ const MOST_AVOIDED_LINKS: usize = 8;
 /// takes more than any other remedy.
 const FLAPS_TO_EVACUATE: u32 = 2 * FLAPS;
 /// A link that is sometimes prompt is not blamed if either end wakes later than this on average.
-const WAKE_DELAY_OF_A_STALLING_HOST: Duration = Duration::from_micros(150);
+const WAKE_DELAY_OF_A_STALLING_HOST: Duration = Duration::from_micros(30);
 
 impl Context {
     /// Finds the links that are slow. A machine that is slow or busy is late to all of its peers alike, so a link counts only if
