@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import threading
 import time
@@ -41,13 +42,13 @@ class Run:
 
 
 @contextlib.contextmanager
-def slowed(nodes):
+def slowed(nodes, stopped=0.1, running=0.005):
     """Stops processes for 100 ms at a time, which is too short for them to seem frozen."""
     over = threading.Event()
 
     def throttle():
         while not over.is_set():
-            for number, seconds in [(signal.SIGSTOP, 0.1), (signal.SIGCONT, 0.005)]:
+            for number, seconds in [(signal.SIGSTOP, stopped), (signal.SIGCONT, running)]:
                 for node in nodes:
                     os.kill(node.pid, number)
                 time.sleep(seconds)
@@ -89,6 +90,35 @@ def test_work_leaves_a_machine_that_stays_slow(roles, spares):
         assert ("compute-3" in run.trainer.step.explain()) == bool(spares)
         assert task_status(cluster, "compute-1")["pid"] == victim.pid
         run.check(session)
+
+
+def test_a_machine_at_a_third_of_its_speed_hands_replicas_on_and_gets_them_back_in_one_epoch():
+    def training(session):
+        g = sw.Graph()
+        weights = g.variable("weights", (256, 256), init=sw.init.normal(std=0.05))
+        tower = sw.replicate(lambda: sw.square(sw.random.normal((1024, 256), seed=1) @ weights).mean(), 32)
+        loss = tower().mean()
+        return session.compile(loss, sw.optim.SGD(0.1).minimize(loss))
+
+    def train_until(condition):
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while True:
+            found = re.search(rf"{victim.machine} ran at .* has (\d+) of", step.explain())
+            if condition(int(found[1]) if found else None):
+                return
+            assert time.monotonic() < deadline, step.explain()
+            losses.extend(it.result().value for it in [step.submit() for _ in range(4)])
+
+    with sw.local(1, 4, machines=5) as cluster, cluster.session() as session:
+        step, nodes = training(session), cluster.nodes()
+        victim, losses = next(node for node in nodes if node.name == "compute-1"), [step.run().value]
+        epoch = session.status()["workspaces"][0]["epoch"]
+        with slowed([victim], stopped=0.004, running=0.002):
+            train_until(lambda share: share is not None and share <= 5)
+        train_until(lambda share: share is None)
+        assert session.status()["workspaces"][0]["epoch"] == epoch
+    serial = training(sw.serial())
+    assert losses == [serial.run().value for _ in losses]
 
 
 def test_a_slow_parameter_machine_hands_over_to_its_standbys_and_is_taken_back():

@@ -198,9 +198,7 @@ impl Context {
 
     /// The spares still held back. Each ordinary machine that is away, draining or slow calls up the one most like it.
     pub fn reserve(&self) -> Vec<MachineId> {
-        let is_up = |id| {
-            self.members.is_responsive(id) && !self.is_draining(id) && self.health.straggler(id).is_none()
-        };
+        let is_up = |id| self.members.is_responsive(id) && !self.is_draining(id) && self.health.keeps_up(id);
         let mut spares: Vec<_> = self.machines().filter(|(id, entry)| entry.spare && is_up(*id)).collect();
         for (_, lost) in self.machines().filter(|(id, entry)| !entry.spare && !is_up(*id)) {
             let likeness = |spare: &MachineEntry| {

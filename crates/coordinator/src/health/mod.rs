@@ -63,6 +63,8 @@ const PATIENCE_FOR_AN_ALARM: Duration = Duration::from_millis(200);
 const CALM: Duration = Duration::from_secs(120);
 /// A machine flaps once it has had this many recent outages. Each then counts as a lag of `LAG_OF_AN_OUTAGE`.
 const FLAPS: u32 = 3;
+/// A machine that runs at this share of full speed, or less, calls up a spare.
+const SPEED_FOR_A_SPARE: f64 = 0.6;
 
 #[derive(Debug, Default)]
 pub(super) struct Health {
@@ -96,6 +98,11 @@ impl Health {
     /// Why plans avoid a machine, if they do.
     pub fn straggler(&self, machine: MachineId) -> Option<&Finding> {
         self.stragglers.get(machine)
+    }
+
+    /// Whether a machine is neither late nor so slow that a spare should do its work.
+    pub fn keeps_up(&self, machine: MachineId) -> bool {
+        self.straggler(machine).is_none() && self.speeds.of(machine) > SPEED_FOR_A_SPARE
     }
 
     /// Whether a machine, or one of its links, keeps failing.

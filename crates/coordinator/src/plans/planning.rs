@@ -19,7 +19,7 @@ use super::Plans;
 use super::compiled::Compiled;
 use super::installs::PlanEntry;
 use super::layout::{Binding, Layout};
-use super::recasts::News;
+use super::recasts::{News, explain_shares};
 use super::refusal::Refusal;
 use crate::cluster::demand::break_ties;
 use crate::context::Context;
@@ -253,7 +253,8 @@ impl Plans {
         let is_used = |machine| plan.machines.contains_key(&machine);
         let left_out = cx.health.stragglers().filter(|it| !is_used(it.machine)).copied().collect();
         let seconds = plan.forecast.seconds;
-        let idle_machines = cx.explain_idle_machines(is_used);
+        let idle_machines = cx.explain_idle_machines(is_used)
+            + &explain_shares(cx, &self.entries[&compiled.fingerprint].tuning.recasts, &plan);
         // The last leader may have left a machine out for a reason that has passed. Only a search would take it back.
         let is_idle = |task: &Task| !task.spare && !is_used(task.id.machine);
         let growth = if is_inherited && cx.cluster().tasks.iter().any(is_idle) { 0 } else { growth };

@@ -20,6 +20,8 @@ const MOST_DOUBLINGS: u32 = 2;
 const NOTABLE_SHARE: f64 = 0.02;
 /// After a recast, none is begun for this many times as long as it took.
 const REST: u32 = 5;
+/// The most machines whose speeds a plan's explanation gives.
+const SLOW_MACHINES_LISTED: usize = 24;
 
 /// What has become of the machines since a step was last planned, the least first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +36,22 @@ pub(super) enum News {
     Late,
     /// One of the plan's so clearly holds it up that no forecast is needed.
     HeldUp,
+}
+
+/// A line for each of the first few machines that were slow when the planner was asked for this plan.
+pub(super) fn explain_shares(cx: &Context, recasts: &Recasts, plan: &Plan) -> String {
+    let slow =
+        recasts.planned_for.iter().zip((0..).map(MachineId)).filter(|(measure, _)| measure.speed < 1.0);
+    let line = |(measure, machine): (&Measure, MachineId)| {
+        let replicas = plan.precedent.spreads.iter().flat_map(|(_, spread)| spread);
+        let (name, count) =
+            (&cx.ledger.machines[machine.index()].name, replicas.filter(|it| it.machine == machine).count());
+        format!(
+            "\n{name} ran at {:.0}% of full speed, and has {count} of the replicas.",
+            100.0 * measure.speed
+        )
+    };
+    slow.take(SLOW_MACHINES_LISTED).map(line).collect()
 }
 
 /// For one compiled step.
