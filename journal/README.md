@@ -104,6 +104,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Overlapping delayed steps](overlapping-delayed-steps.md), and [weights that follow their operations, with their state](weights-and-their-state.md)
 - [Even relays, and fewer and steadier machines](fewer-and-steadier-machines.md)
 - [Relays that stay put, and the shape of a plan for 1,000 machines](relays-that-stay-put.md)
+- [One lateness and one speed, and plans that follow them](following-the-machines.md)
 - [One policy for stragglers](one-straggler-policy.md)
 - [Many stragglers at once](many-stragglers.md), and [hosts that stall, and links that are full](stalling-hosts.md)
 - [Remedies on trial: hand-overs, slow links and frozen tasks](remedies-on-trial.md)
