@@ -74,7 +74,7 @@ def test_a_loop_lists_neither_the_history_nor_earlier_losses(cluster, monkeypatc
         report = sw.fit(adding(session), 100, on_result=roll_back)
         assert (len(report.losses), session.read("count")) == (1, 5100)
         assert {it.generation for it in spelled} == {report.losses[0].generation}
-        assert len(session._outline().series) == 6
+        assert len(session._outline().ends) == 12
 
 
 def test_an_older_leader_is_asked_for_the_whole_history(cluster, monkeypatch):

@@ -174,7 +174,7 @@ class _Scoring:
         """None if the weights may have changed meanwhile. A rollback can do that without taking a number."""
         session = self._step.session
         self._patiently(lambda: self._check_columns(session))
-        rollbacks, ids = len(self._patiently(session.losses)), self._identify()
+        last_loss, ids = self._patiently(session._last_loss), self._identify()
         if not isinstance(self._batches, Dataset | Sequence | Iterator) and not self._is_only_indexed():
             self._again = replay.Replay(self._batches)
         try:
@@ -186,7 +186,7 @@ class _Scoring:
                 self._identify()
             raise
         return (
-            fetched if self._identify() == ids and len(self._patiently(session.losses)) == rollbacks else None
+            fetched if self._identify() == ids and self._patiently(session._last_loss) == last_loss else None
         )
 
     def _identify(self) -> dict[str, int | None]:

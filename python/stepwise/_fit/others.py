@@ -52,16 +52,15 @@ class Others:
         self._is_forgotten = self._loop.prefix.startswith(tuple(known.forgotten))
 
     def go_on_from(self, history: Outline) -> None:
-        self._last_changes = []
-        for series in sorted(history.series, key=lambda it: -it.last_step):
-            # Only the last keys of a series can be this call's evaluations, whose steps do not show.
-            key = next(
-                itertools.filterfalse(self._loop.harmless.__contains__, series.keys_from_the_last()), None
-            )
-            if key is not None and self._is_change(key):
+        self._last_changes, ending = [], {it.last_step: it for it in history.series}
+        for step, key in reversed(history.ends):
+            if self._is_change(key):
                 self._last_changes.append(key)
-                if key == series.key(series.numbers[-1]):
-                    return
+                return
+            # A series may have had changes before it came to this call's evaluations.
+            keys = map(ending[step].key, reversed(ending[step].numbers)) if step in ending else ()
+            earlier = next(itertools.filterfalse(self._loop.harmless.__contains__, keys), key)
+            self._last_changes += [earlier] if self._is_change(earlier) else []
 
     def find_undone(self, history: Outline, losses: list[Loss], had_ended: bool) -> str | None:
         """Describes a change that these losses undid. The loop may have ended before them."""

@@ -452,8 +452,12 @@ class Session(Backend):
     def _outline(self) -> Outline:
         """What a loop needs of the history, at a cost that does not grow with the steps."""
         history = self.history()
-        # They are read after the history, which so shows all that any later loss can undo.
-        return Outline.of(history, max((it.generation for it in self.losses()), default=0), self._remade())
+        # The losses are read after the history, which so shows all that any later loss can undo.
+        return Outline.of(history, self._last_loss(), self._remade())
+
+    def _last_loss(self) -> int:
+        """The generation that it began, or 0."""
+        return max((it.generation for it in self.losses()), default=0)
 
     def _remade(self) -> list[Remade]:
         return []

@@ -14,7 +14,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 
 from stepwise._session.connection import Connection
-from stepwise._session.outline import Remade, Series
+from stepwise._session.outline import Remade, Series, split
 from stepwise._session.records import (
     BegunLoop,
     Checkpoint,
@@ -213,21 +213,25 @@ class OutlinePage(NamedTuple):
     more_after: int | None
     steps: list[range]
     series: list[Series]
+    single: list[Commit]
     last_loss: int
     remade: list[Remade]
 
 
 def outline(connection: Connection, *, after: int, head: int | None) -> OutlinePage:
     fields = connection.call({"Outline": {"after": after, "head": head}})
-    fields["steps"] = [range(it["start"], it["end"]) for it in fields["steps"]]
+    fields["steps"] = list(map(_range_of, fields["steps"]))
     fields["series"] = [
-        Series.like(
-            it["stem"], range(it["numbers"]["start"], it["numbers"]["end"]), it["first_step"], it["last_step"]
-        )
+        Series(*split(it["stem"])[0], _range_of(it["numbers"]), it["first_step"], it["last_step"])
         for it in fields["series"]
     ]
+    fields["single"] = list(map(Commit._make, fields["single"]))
     fields["remade"] = [Remade(**it) for it in fields["remade"]]
     return OutlinePage(**fields)
+
+
+def _range_of(fields: Mapping[str, int]) -> range:
+    return range(fields["start"], fields["end"])
 
 
 def losses(connection: Connection, *, since: int | None = None) -> list[Loss]:

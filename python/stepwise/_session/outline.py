@@ -58,27 +58,21 @@ class Series(NamedTuple):
 
     head: str
     width: int
-    """The digits in that number, which are none if the key has no number."""
+    """The digits in that number."""
     tail: str
     numbers: range
     first_step: int
     last_step: int
 
-    @staticmethod
-    def like(key: str, numbers: range | None, first_step: int, last_step: int) -> Series:
-        """That of the keys which are like this one but for their numbers; or with none, of this one alone."""
-        found = _LAST_NUMBER.search(key)
-        start, end = found.span(1) if found else (0, 0)
-        own = int(key[start:end] or 0)
-        return Series(
-            key[:start], end - start, key[end:], numbers or range(own, own + 1), first_step, last_step
-        )
-
     def key(self, number: int) -> str:
-        return f"{self.head}{number:0{self.width}}{self.tail}" if self.width else self.tail
+        return f"{self.head}{number:0{self.width}}{self.tail}"
 
-    def keys_from_the_last(self) -> Iterator[str]:
-        return map(self.key, reversed(self.numbers))
+
+def split(key: str) -> tuple[tuple[str, int, str], int]:
+    """The head, the width and the tail of the series that a key could be in, and its number."""
+    found = _LAST_NUMBER.search(key)
+    start, end = found.span(1) if found else (0, 0)
+    return (key[:start], end - start, key[end:]), int(key[start:end] or 0)
 
 
 class Remade(NamedTuple):
@@ -96,48 +90,48 @@ class Outline:
     def __init__(
         self,
         series: list[Series],
+        single: list[Commit],
         steps: Numbers,
-        part: Callable[[int, int], Outline],
+        part: Callable[[int, int], Outline] | None,
         last_loss: int = 0,
         remade: Sequence[Remade] = (),
     ) -> None:
         self.series, self.steps, self._part, self.remade = series, steps, part, remade
+        self._single = single
+        """The steps that are in no series, in order."""
         self.last_loss = last_loss
         """The generation that the workspace's last loss had begun, or 0."""
 
     @staticmethod
     def of(commits: list[Commit], last_loss: int = 0, remade: Sequence[Remade] = ()) -> Outline:
-        """That of a whole history, with a series for each step."""
-        series = [Series.like(key, None, step, step) for step, key in commits]
-
-        def part(after: int, last: int) -> Outline:
-            return Outline.of([it for it in commits if after < it.step <= last])
-
-        return Outline(series, Numbers(range(step, step + 1) for step, _ in commits), part, last_loss, remade)
+        """That of a whole history, with no series."""
+        steps = Numbers(range(step, step + 1) for step, _ in commits)
+        return Outline([], commits, steps, None, last_loss, remade)
 
     @functools.cached_property
     def ends(self) -> list[Commit]:
-        """The first and the last step of each series, in order."""
-        keys = {it.first_step: it.key(it.numbers[0]) for it in self.series}
-        keys |= {it.last_step: it.key(it.numbers[-1]) for it in self.series if it.last_step not in keys}
-        return list(map(Commit._make, sorted(keys.items())))
+        """The first and the last step of each series, and those of none, in order."""
+        firsts = (Commit(it.first_step, it.key(it.numbers[0])) for it in self.series)
+        lasts = (Commit(it.last_step, it.key(it.numbers[-1])) for it in self.series)
+        return sorted([*self._single, *firsts, *lasts])
 
     def has_key(self, key: str) -> bool:
-        wanted = Series.like(key, None, 0, 0)
-        return wanted.numbers.start in self._numbers.get(wanted[:3], ())
+        stem, number = split(key)
+        return key in self._single_keys or number in self._numbers.get(stem, ())
 
     def counted(self, head: str, tail: str = "") -> Numbers:
         """The numbers that keys have between these two texts, where they have no leading zero."""
-        found = (it for it in self.series if (it.head, it.tail) == (head, tail) and it.width)
-        least = {1: 0}
+        single = (split(key) for _, key in self._single if key.startswith(head) and key.endswith(tail))
+        found = [*((it[:3], it.numbers) for it in self.series), *((it, range(n, n + 1)) for it, n in single)]
         return Numbers(
-            range(max(it.numbers.start, least.get(it.width, 10 ** (it.width - 1))), it.numbers.stop)
-            for it in found
+            range(max(numbers.start, 0 if width == 1 else 10 ** (width - 1)), numbers.stop)
+            for (its_head, width, its_tail), numbers in found
+            if width and (its_head, its_tail) == (head, tail)
         )
 
     def after(self, step: int) -> Outline:
         """That of the later steps."""
-        return self._between(step, self.ends[-1].step if self.ends else 0)
+        return self._between(step, self.steps.last() if self.steps else 0)
 
     def until(self, step: int) -> Outline:
         """That of one of its steps and all the earlier ones."""
@@ -147,9 +141,15 @@ class Outline:
     def _between(self, after: int, last: int) -> Outline:
         series = [it for it in self.series if it.last_step > after and it.first_step <= last]
         if any(it.first_step <= after or it.last_step > last for it in series):
+            assert self._part is not None, "only a leader gives series"
             return self._part(after, last)
+        single = [it for it in self._single if after < it.step <= last]
         steps = (range(max(it.start, after + 1), min(it.stop, last + 1)) for it in self.steps._ranges)
-        return Outline(series, Numbers(steps), self._part)
+        return Outline(series, single, Numbers(steps), self._part)
+
+    @functools.cached_property
+    def _single_keys(self) -> set[str]:
+        return {key for _, key in self._single}
 
     @functools.cached_property
     def _numbers(self) -> dict[tuple[object, ...], Numbers]:

@@ -239,11 +239,17 @@ class RemoteSession(Session):
             pages.append(control.outline(self._connection, after=more, head=pages[0].head))
         if pages[-1].head != (head or pages[0].head):
             raise Unavailable("the masters' log was lost while the history was being read")
-        series, steps = (
-            [it for page in pages for it in page.series],
-            (it for page in pages for it in page.steps),
-        )
-        return Outline(series, Numbers(steps), self._outline_of, pages[0].last_loss, pages[-1].remade)
+        series = [it for page in pages for it in page.series]
+        single = [it for page in pages for it in page.single]
+        steps = Numbers(it for page in pages for it in page.steps)
+        return Outline(series, single, steps, self._outline_of, pages[0].last_loss, pages[-1].remade)
+
+    def _last_loss(self) -> int:
+        try:
+            return control.outline(self._connection, after=0, head=0).last_loss
+        except InvalidRequest:
+            # A leader from before protocol 14 does not know that request.
+            return super()._last_loss()
 
     def _losses_since(self, generation: int) -> list[Loss]:
         try:

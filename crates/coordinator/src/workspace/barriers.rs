@@ -158,7 +158,7 @@ impl Workspace {
             Request::Outline { after, head } => {
                 let page = state.outline(after, head);
                 let bytes: usize = page.series.iter().map(|it| STEP_BYTES + it.stem.len()).sum();
-                cx.charge_work(self.id, bytes / BYTES_A_UNIT_OF_WORK);
+                cx.charge_work(self.id, bytes / BYTES_A_UNIT_OF_WORK + work_of_listing(&page.single));
                 return self.tell_history(cx, caller, Reply::Outline(page));
             }
             Request::LossesSince(generation) => Reply::Losses(self.steps.losses_for(cx, session, generation)),
@@ -539,7 +539,11 @@ fn work_of(metadata: &Metadata, request: &Request) -> usize {
 
 /// Whether it is of the kinds that monitors and servers make all the time.
 fn only_looks(request: &Request) -> bool {
-    request.is_pin() || matches!(request, Request::Variables | Request::History(_) | Request::Checkpoints)
+    request.is_pin()
+        || matches!(
+            request,
+            Request::Variables | Request::History(_) | Request::Outline { .. } | Request::Checkpoints
+        )
 }
 
 fn may_see_variables(request: &Request) -> bool {

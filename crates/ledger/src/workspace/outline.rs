@@ -6,6 +6,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{HISTORY_PAGE, KeySeries, Outline, Remade};
+use stepwise_protocol::lost_steps::join_key;
 
 use super::WorkspaceState;
 
@@ -38,10 +39,16 @@ impl WorkspaceState {
             let numbers = stretch.first.0 + offsets.start as u64..stretch.first.0 + offsets.end as u64;
             add_steps(&mut page.steps, numbers.clone(), unfilled);
             if page.series.len() >= HISTORY_PAGE && numbers.end <= head.0 {
-                return Outline { more_after: Some(StepNumber(numbers.end - 1)), ..page };
+                page.more_after = Some(StepNumber(numbers.end - 1));
+                break;
             }
         }
-        Outline { remade: self.remade(), ..page }
+        let single = page.series.extract_if(.., |it| it.first_step == it.last_step);
+        page.single = single.map(|it| (it.first_step, join_key(&it.stem, it.numbers.start))).collect();
+        if page.more_after.is_none() {
+            page.remade = self.remade();
+        }
+        page
     }
 
     /// A variable that has only grown, or that a rollback has brought back, is not among these.
@@ -73,7 +80,6 @@ fn add_steps(
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use stepwise_protocol::lost_steps::join_key;
 
     use super::*;
     use crate::history::{History, Request, RunId};
@@ -108,7 +114,7 @@ mod tests {
         let (mut after, mut pages) = (Some(StepNumber(0)), Vec::new());
         while let Some(outline) = after.map(|it| state.outline(it, Some(StepNumber(39_000)))) {
             after = outline.more_after;
-            pages.push((outline.series.len(), outline.steps[0].clone()));
+            pages.push((outline.single.len(), outline.steps[0].clone()));
         }
         assert_eq!(pages, [(16_384, 1..16_385), (16_384, 16_385..32_769), (6232, 32_769..39_001)]);
         assert_eq!(state.outline(StepNumber(0), Some(StepNumber(40_001))), Outline::default());
@@ -129,7 +135,8 @@ mod tests {
             let walk = Vec::from_iter(state.steps(StepNumber(after)).map(|(step, it)| (step, it.key.to_string())));
             let outline = state.outline(StepNumber(after), None);
             prop_assert!(outline.steps.into_iter().flatten().eq(walk.iter().map(|it| it.0.0)));
-            let mut keys = Vec::new();
+            prop_assert!(outline.single.iter().all(|it| walk.contains(it)));
+            let mut keys = Vec::from_iter(outline.single.into_iter().map(|it| it.1));
             for KeySeries { stem, numbers, first_step, last_step } in outline.series {
                 prop_assert!(walk.contains(&(first_step, join_key(&stem, numbers.start))));
                 prop_assert!(walk.contains(&(last_step, join_key(&stem, numbers.end - 1))));

@@ -15,8 +15,10 @@ pub struct Outline {
     pub more_after: Option<StepNumber>,
     /// The numbers of this page's steps, in order.
     pub steps: Vec<Range<u64>>,
-    /// Their keys, in the order of their first steps.
+    /// Those of their keys that count, in the order of their first steps.
     pub series: Vec<KeySeries>,
+    /// The others, in order.
+    pub single: Vec<(StepNumber, String)>,
     /// The generation that the workspace's last loss began, or 0.
     pub last_loss: Generation,
     /// The variables that have taken the names of dropped ones. Only the last page has them.
