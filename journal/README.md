@@ -28,7 +28,8 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [A sparse step on only its own shards](sparse-steps.md)
 - [The coordinator runs ahead of its log](coordinator-ahead-of-the-log.md)
 - [Checkpoints that stay, and forks](names-and-forks.md), and [deltas for serving](deltas-for-serving.md)
-- [History and keys](history-as-a-tree.md)
+- [History and keys](history-as-a-tree.md), and [the outline that a loop starts from](an-outline-of-the-history.md)
+- [Stopping a loop and publishing its saves](stopping-and-publishing.md), and [a design for following files](following-files.md)
 - [Steps that overtake each other](overtaking.md), and [priorities](priorities.md)
 - [A long step among failing ones](sheltering-long-steps.md)
 - [Aborting one attempt](aborting-one-attempt.md)

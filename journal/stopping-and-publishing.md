@@ -1,0 +1,39 @@
+# Stopping a loop, and publishing its saves
+
+## Where `sw.Stop` ends
+
+When a callback sees batch `i`, up to 15 later ones are under way.
+
+| Option | Why not |
+|---|---|
+| Cancel them | How many had committed would depend on timing, and a loop's weights never have |
+| Roll back to batch `i` | That needs a checkpoint at every batch, and is a loss to every other session |
+| **End after `i + in_flight` batches** | Chosen. With `in_flight=1` it is exact |
+
+A rerun must not train on, so a named run records the place in a step with the key `stop-N`. That comes before the batch counts as reported, so a program that is killed in between is asked again.
+Other runs only remember it, and their histories have no extra step.
+
+## Who ships a delta
+
+| Option | Why not |
+|---|---|
+| The shards, as they save | It would cut out a read of the store, but needs roots that workers may write, which `predict` will bring. And shipping turned out not to be the wait |
+| **The loop's process, with `sw.serving.export`, on a thread and a session of its own** | Chosen |
+
+A checkpoint is named `published-HASH-N` before it is shipped as number N, and the name before is released afterwards. So whenever a program is killed, the last finished shipment's checkpoint is still kept, and the next program finds its place without listing the folder.
+The hash is of the folder and the options. With no such name, the next shipment is a whole export.
+
+**Measured** on ten quiet cores, with a table of 1 GB under Adagrad, ids from a Zipf distribution, `save_every=1.0` and the store in memory. The lag is from a step's commit until a finished shipment has it.
+
+| Ids a step | Delta | Save | Naming and shipping | Lag: median, 99th percentile |
+|--:|--:|--:|--:|--:|
+| 1,024 | 9 MB | 0.8 to 1.1 s | 0.04 s | 1.4 s, 2.0 s |
+| 32,768 | 172 MB | 1.7 to 8.2 s | 0.2 to 0.3 s | 4.2 to 5.4 s, 7.9 to 9.9 s |
+
+In the second case, three runs each made 162, 162 and 172 steps a second without publishing, and 180, 179 and 144 with it. The longest gaps between steps were 42 to 72 ms, and 41 to 78.
+
+**The wrong guess** was that the export would be the wait. It is the save, which [gives way to steps](the-true-size.md). To have rows served within 5 s at the main job's rate, a loop must be able to tell the leader how soon it needs a save.
+
+**What failed.** The publisher's session was kept through errors, so after a rollback it was told of the loss for ever. It now opens another.
+
+**What is missing.** No shipment is deleted, and no whole export is written along the way, so a new server reads every delta. `sw.serving.apply` keeps a base up to date meanwhile.
