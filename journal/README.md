@@ -14,6 +14,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Sums that do not depend on the sharding](whole-sharded-variables.md), and [whole tables in slices](whole-tables-in-slices.md)
 - [Control flow and cancelling](control-flow.md)
 - [A batch as a function of its position](data-order.md)
+- [Users' own code in a step](stages.md)
 - [Evaluating on fixed weights](evaluating.md)
 - [Importing ONNX](onnx-import.md)
 - [A warm start is exact unless it is told otherwise](warm-starts-by-default.md)

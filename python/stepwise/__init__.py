@@ -49,6 +49,7 @@ from stepwise._session.serial import serial
 from stepwise._session.slow_steps import Cause, SlowStep
 from stepwise._session.step import CompiledStep
 from stepwise._session.trace import Trace
+from stepwise._stages.op import op
 from stepwise.errors import (
     Cancelled,
     CheckpointError,
@@ -138,6 +139,7 @@ __all__ = [
     "local",
     "metrics",
     "nn",
+    "op",
     "optim",
     "random",
     "replica_count",

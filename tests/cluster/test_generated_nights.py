@@ -15,6 +15,8 @@ KEYS = sorted(
     key for half in (0, 1) for key in [it for it in CANDIDATES if oracle.hashed(it) % 2 == half][:15]
 )
 EVENTS = ["grow", "reshard", "warm", "warm without state", "warm and larger", "fork", "restore", "rerun"]
+# The rows of later weeks pass through a user's own code.
+PLAIN_WEEKS = 24
 
 
 @pytest.fixture(scope="module", params=["memory", "disk"])
@@ -37,22 +39,26 @@ class Week:
         self.delay, self.dtype = choose([0, 0, 1, 3]), choose(["float32", "float32", "float16"])
         self.shards, self.replicas, self.init = choose([1, 2, 3]), choose([1, 3]), None
         self.tables = [oracle.Keyed(16, self.delay, self.rules), oracle.Hashed(16, self.delay)]
-        self.session = cluster.session(self.name)
+        self.session, self.has_stage = cluster.session(self.name), seed >= PLAIN_WEEKS
 
     def compile(self):
         g, capacity = sw.Graph(init=self.init), self.tables[0].capacity
         form = {"shards": self.shards, "init": oracle.FIRST_VALUE, "dtype": self.dtype}
         keyed = sw.nn.KeyedEmbedding(g, "keyed", capacity, 1, **form, **self.rules)
         hashed = g.variable("hashed", (capacity, 1), **form)
-        tower = sw.replicate(
-            lambda it: sw.concatenate([keyed(it), hashed[sw.hash(it) % capacity]], 1), self.replicas
-        )
+        tower = sw.replicate(lambda it: self.join(keyed(it), hashed[sw.hash(it) % capacity]), self.replicas)
         rows, steps = tower(g.input("keys", (None,), "int64")), []
         for optimizer, delay in (sw.optim.SGD(0.25, 0.5), self.delay), (sw.optim.Adagrad(0.5), 0):
             with sw.when(g.input("on", (), "bool")):
                 update = optimizer.minimize(-rows.sum(), delay=delay)
             steps.append(self.session.compile(rows, update))
         return steps
+
+    def join(self, *columns):
+        if not self.has_stage:
+            return sw.concatenate(columns, 1)
+        like = (sw.size(columns[0], 0), 2), "float32"
+        return sw.op(lambda *it: np.hstack(it), *columns, like=like, gradient=lambda dy, *_: np.hsplit(dy, 2))
 
     def check(self, rows, keys):
         expected = np.transpose([it.values(keys) for it in self.tables])
@@ -106,7 +112,7 @@ class Week:
             old.close()
 
 
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", [*range(PLAIN_WEEKS), *range(PLAIN_WEEKS, 2 * PLAIN_WEEKS, 3)])
 def test_every_lookup_and_export_is_as_the_guides_say(cluster, tmp_path, seed):
     week = Week(cluster, seed)
     for number, event in enumerate([EVENTS[seed // 3 % len(EVENTS)], *week.draw.sample(EVENTS, 2), "end"]):

@@ -79,9 +79,9 @@ enum Command {
     /// List, add, remove or replace a cluster's masters
     Masters(masters::Masters),
     /// Run one master of a real cluster
-    Master(nodes::Master),
+    Master(Box<nodes::Master>),
     /// Run one machine of a real cluster: an agent and its tasks
-    Agent(nodes::Agent),
+    Agent(Box<nodes::Agent>),
     /// Make a cluster's TLS credentials, add users to them, or renew them
     Credentials(credentials::Credentials),
     /// Convert CSV or TSV files to Parquet

@@ -15,5 +15,7 @@ pub const MAX_EXPANDED_SIZE: u64 = 1 << 26;
 pub const MAX_NESTING: usize = 16;
 /// The longest message of a check, which every one of its replicas carries.
 pub const MAX_MESSAGE_BYTES: usize = 4096;
+/// The most that a stage's code may take as text, with all that it refers to. Every one of its replicas carries it.
+pub const MAX_CODE_BYTES: usize = 16 << 20;
 /// The longest name of a variable or an input.
 pub const MAX_NAME_BYTES: usize = 512;

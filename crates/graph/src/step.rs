@@ -85,9 +85,10 @@ impl Step {
         Ok(())
     }
 
-    /// Whether it has a loop, and so may never end.
+    /// Whether it has a loop or its user's own code, and so may never end.
     pub fn loops(&self) -> bool {
-        self.graph.nodes().iter().any(|node| matches!(&node.op, Op::Pure(pure) if pure.loops()))
+        let may_not_end = |pure: &crate::Pure| pure.loops() || matches!(pure, crate::Pure::Stage(_));
+        self.graph.nodes().iter().any(|node| matches!(&node.op, Op::Pure(pure) if may_not_end(pure)))
     }
 
     /// What must hold of a step beyond each node being right.

@@ -50,6 +50,8 @@ pub(super) struct Children {
     specs: Vec<TaskSpec>,
     read_roots: Vec<String>,
     disk: Option<PathBuf>,
+    /// The interpreter for users' own code, if tasks may run any. Set it before any is started.
+    pub(super) python: Option<PathBuf>,
     forks: Forks,
     registry: Registry,
     pool: RegionPool,
@@ -94,6 +96,7 @@ impl Children {
             specs,
             read_roots,
             disk,
+            python: None,
             forks,
             registry: registry.try_clone()?,
             pool,
@@ -139,6 +142,7 @@ impl Children {
             memory_bytes,
             read_roots: self.read_roots.clone(),
             disk: self.disk.clone().filter(|_| kind == TaskKind::Parameter),
+            stages: super::stages::StageSetup { python: self.python.clone(), name: name.clone() },
         };
         let (incarnation, (lifeline, input)) = (new_incarnation()?, UnixStream::pair()?);
         // By this path, a task is the agent's own version even after the file has been replaced.

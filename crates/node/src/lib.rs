@@ -24,6 +24,7 @@ mod names;
 mod notice;
 mod pace;
 mod side_links;
+mod stages;
 mod store;
 mod store_shares;
 mod task;
@@ -75,6 +76,8 @@ pub struct AgentConfig {
     pub read_roots: Vec<String>,
     /// The folder in which parameter tasks may keep the rows that do not fit in their memory.
     pub disk: Option<PathBuf>,
+    /// The interpreter that runs users' own code. With none, no such code runs here.
+    pub python: Option<PathBuf>,
     /// How long it may go on after SIGTERM, to be drained.
     pub notice: Duration,
     /// A file that is to exist from when the machine is ready until it is given notice.
@@ -106,6 +109,7 @@ impl AgentConfig {
         let listen =
             names::look_up(listen).map_err(|error| WorkerError::Config(format!("{listen}: {error}")))?;
         self.security.check_exposure(listen, self.insecure)?;
+        self.python.iter().try_for_each(|python| stages::check_access(self, python))?;
         // Found out here, and not by each task as it starts.
         stepwise_data::Roots::default().allow(&self.read_roots)?;
         Ok(listen)

@@ -21,6 +21,7 @@ use super::home_core::HomeCore;
 use super::lending::Helpers;
 use super::main_thread::{MainThreadWatch, Waits};
 use super::pace::Pace;
+use super::stages::{StageSetup, Stages};
 use super::store::{Outcome, StoreThreads};
 use super::throttle::Throttle;
 use super::timesheet::{Timesheet, note_time};
@@ -51,6 +52,7 @@ pub(super) struct Setup {
     pub(super) memory_bytes: u64,
     pub(super) read_roots: Vec<String>,
     pub(super) disk: Option<PathBuf>,
+    pub(super) stages: StageSetup,
 }
 
 /// Runs a task until its agent goes away. `purge` has the process's allocator give its free pages back to the system.
@@ -130,7 +132,8 @@ struct TaskProcess {
     task: Task,
     store: StoreThreads,
     data: DataReader,
-    /// The threads of those two wake the task through this, as do those that run long instructions.
+    stages: Stages,
+    /// The threads of those three wake the task through this, as do those that run long instructions.
     signals: Arc<TaskSignals>,
     channel: Channel,
     /// How long it has run steps since it last slept.
@@ -188,6 +191,7 @@ impl TaskProcess {
                 .isolating_users(memory_bytes, spawner),
             store: StoreThreads::new(waker.clone(), setup.memory_bytes),
             data: DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?, waker.clone()),
+            stages: Stages::new(setup.stages.clone(), waker.clone())?,
             signals,
             segment: pool.segment().clone(),
             channel: Channel::to_agent(pool, setup.channel),
@@ -300,6 +304,7 @@ impl TaskProcess {
         }
         self.task.pass_late_writes();
         self.data.advance(&mut self.task);
+        self.stages.advance(&mut self.task);
         self.store.resume()
     }
 
@@ -312,6 +317,7 @@ impl TaskProcess {
             self.bulk_delay(),
             self.slow_read_delay(),
             self.store.delay(),
+            self.stages.delay(),
             self.task.late_write_delay(),
         ];
         let timeout = delays.into_iter().flatten().min();
@@ -343,6 +349,7 @@ impl TaskProcess {
                 self.carry_out(output)?;
             }
             self.data.serve_news(&mut self.task);
+            self.stages.serve_news(&mut self.task);
         }
         self.flush(urgency);
         Ok(())
@@ -363,6 +370,7 @@ impl TaskProcess {
     fn carry_out(&mut self, output: TaskOutput) -> io::Result<()> {
         match output {
             TaskOutput::ReadBatch(request) => self.data.ask(request),
+            TaskOutput::RunStage(request) => self.stages.ask(*request),
             TaskOutput::Agent(message) => {
                 if matches!(message, FromTask::Staged(_)) {
                     let now = Instant::now();

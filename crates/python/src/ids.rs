@@ -241,6 +241,7 @@ fn recipe(graph: &Graph, value: Value, names: &BTreeMap<Key, String>) -> String 
             match &node.op {
                 Op::Pure(Pure::Constant(tensor)) if !tensor.shape().is_empty() => {}
                 Op::Pure(Pure::ReadBatch(_)) => {}
+                Op::Pure(Pure::Stage(stage)) => words.push(stage.name.clone()),
                 Op::Pure(pure) => words.push(serde_json::to_string(pure).expect("operations are plain data")),
                 _ => {}
             }

@@ -10,6 +10,7 @@ mod recycler;
 mod serving;
 mod session;
 mod signals;
+mod stages;
 
 use pyo3::prelude::*;
 

@@ -15,7 +15,7 @@ mod thresholds;
 mod watchdog;
 
 pub use agent::{Agent, AgentOutput, Crowd, Depot, LONGEST_DEFERRAL, Usage};
-pub use executor::{BatchRequest, Clock, Event, Executor, Job, Shards, Spawner};
+pub use executor::{BatchId, BatchRequest, Clock, Event, Executor, Job, Shards, Spawner, StageRequest};
 pub use fragments::SendQueues;
 pub use message::{FragmentHead, FromTask, PeerMessage, StreamMessage, ToTask};
 pub use task::{Paging, PartId, SaveBudget, Task, TaskOutput};

@@ -31,6 +31,7 @@ from stepwise._session.built import build_step
 from stepwise._session.cancellable import ends_within
 from stepwise._session.records import Checkpoint, Result
 from stepwise._session.step import CompiledStep, Feeds, Variant, Work
+from stepwise._stages.calls import step_numbers
 from stepwise.data import Dataset
 from stepwise.errors import (
     CheckpointError,
@@ -147,7 +148,8 @@ class _Scoring:
         if isinstance(batches, Dataset) and batches not in step._datasets():
             raise ValueError(f"the step does not read {batches!r}")
         self._indices = self._indices_of(batches) if isinstance(batches, Dataset) else []
-        self._fed = (*step._fed, *self._indices)
+        self._numbers = step_numbers(build_step(self._fetch, step._updates, step._fed))
+        self._fed = (*step._fed, *self._indices, *self._numbers)
         self._source: Checkpoint | None = None
         self._again: replay.Replay | None = None
         native = build_step(self._fetch, step._updates, self._fed).native
@@ -263,6 +265,8 @@ class _Scoring:
         """Every example's fetches."""
         parts: dict[Any, list[np.ndarray]] = {name: [] for name in self._fetch}
         feeds, last = self._feeds(), None
+        if self._numbers:
+            feeds = ({**it, **dict.fromkeys(self._numbers, at)} for at, it in enumerate(feeds))
         disable = None if self._progress is None else not self._progress
         batches = self._batches
         total = batches.steps_per_epoch if isinstance(batches, Dataset) else length_of(batches)

@@ -6,6 +6,7 @@ import contextlib
 import dataclasses
 import fcntl
 import os
+import sys
 import time
 import weakref
 from collections.abc import Mapping, Sequence
@@ -80,6 +81,7 @@ def local(
         "zones": zones,
         "store": store,
         "disk": disk,
+        "python": sys.executable or None,
         "shard-grace": shard_grace,
         "parameter-memory": parameter_memory,
         "compute-memory": compute_memory,

@@ -28,6 +28,7 @@ if TYPE_CHECKING:
 
     from stepwise._session.built import BuiltStep
     from stepwise._session.snapshot import Snapshot
+    from stepwise.torch._weights import Weight
 
 # Tracing swaps a module's weights and modes and patches PyTorch, so two threads must not do it at once.
 _TRACING = building
@@ -160,6 +161,10 @@ class Model:
         saved = [self.variables[name] for name, it in self._tracer.weights.items() if it.saved_as]
         graph._compile_checks.append(functools.partial(create_the_rest, saved))
 
+    @property
+    def _weights(self) -> Mapping[str, Weight]:
+        return self._tracer.weights
+
     def __repr__(self) -> str:
         return f"Model({type(self._module).__name__}, {len(self.parameters())} trainable variables)"
 
@@ -246,7 +251,7 @@ class Model:
 
     def _saved(self, session: sw.Session) -> dict[str, sw.Variable]:
         """The variable for each key of the `state_dict`, once the workspace has them all."""
-        weights = self._tracer.weights
+        weights = self._weights
         if unsaved := [
             name for name, it in weights.items() if self.variables[name].trainable and not it.saved_as
         ]:
@@ -295,13 +300,7 @@ class Model:
             default = defaults.get(name)
             if default is not None and tensor.is_meta and not (resets or is_configured(self._module, name)):
                 undeclared += [name] * _starts_as_its_own(names, prefix, init, keyed)
-            if isinstance(init, sw.init.Warm):
-                first = init(name, default, *names, *(prefix + it for it in names))
-                first = keeping_padding(first, default, _keyed.paddings_of(self._module, names))
-            elif callable(init):
-                first = init(name, default)
-            else:
-                first = next((given[it] for it in names if it in given), default)
+            first = self._first_value(init, names, prefix, default)
             if dtype_name(tensor.dtype) not in dtypes.BY_NAME:
                 problems.append(
                     f"{name!r} is {tensor.dtype}, which Stepwise lacks: convert it, as module.float() does"
@@ -332,13 +331,22 @@ class Model:
                     self.graph._compile_checks.append(functools.partial(_keyed.refuse_held_padding, table))
             else:
                 variable = self.graph.variable(prefix + names[0], shape, dtype, first, count)
-            variable.trainable = tensor.requires_grad
-            variable._original = tensor
-            if names[1:]:
-                self.graph._other_names[variable.name] = [prefix + it for it in names[1:]]
-            self.variables |= dict.fromkeys(names, variable)
+            self._adopt(variable, names, tensor, prefix)
             if not key:
                 self._watch_padding(names[0], default, first)
+
+    def _first_value(self, init: Any, names: list[str], prefix: str, own: Any) -> Any:
+        if isinstance(init, sw.init.Warm):
+            first = init(names[0], own, *names, *(prefix + it for it in names))
+            return keeping_padding(first, own, _keyed.paddings_of(self._module, names))
+        return init(names[0], own) if callable(init) else next((init[it] for it in names if it in init), own)
+
+    def _adopt(self, variable: sw.Variable, names: list[str], tensor: torch.Tensor, prefix: str) -> None:
+        variable.trainable = tensor.requires_grad
+        variable._original = tensor
+        if names[1:]:
+            self.graph._other_names[variable.name] = [prefix + it for it in names[1:]]
+        self.variables |= dict.fromkeys(names, variable)
 
     def _watch_padding(self, name: str, default: Any, first: Any) -> None:
         from torch.nn import Embedding, EmbeddingBag

@@ -9,7 +9,6 @@ from __future__ import annotations
 import contextlib
 import contextvars
 import functools
-import inspect
 import itertools
 import zlib
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -22,7 +21,7 @@ from torch.multiprocessing.reductions import StorageWeakRef
 import stepwise as sw
 from stepwise._graph import dtypes, replicas
 from stepwise._graph.nodes import ambient, setting
-from stepwise.torch._capture.arguments import Flattener, Spec, bind, rebuild, split_example
+from stepwise.torch._capture.arguments import Flattener, Spec, bind, bind_example, rebuild
 from stepwise.torch._capture.attributes import Attributes
 from stepwise.torch._capture.export import Exported, export, for_tracing
 from stepwise.torch._capture.gradients import fused_optimizers
@@ -77,7 +76,7 @@ class Tracer:
         """Those that calls have taken for constants."""
         self._compared: set[tuple[bool, ...]] = set()
         """The modes in which the translation has been compared with PyTorch."""
-        self._example = self._bind_example(example_inputs)
+        self._example = bind_example(module, example_inputs)
         self._flat = Flattener()
         self._arguments = self._flat.flatten(self._example, self._example)
         if lacking := {spec.dtype for spec in self._flat.specs()} - dtypes.BY_NAME.keys():
@@ -300,13 +299,6 @@ class Tracer:
     def _modes(self) -> tuple[bool, ...]:
         return tuple(part.training for part in self._module.modules())
 
-    def _bind_example(self, example_inputs: Any) -> dict[str, Any]:
-        args, kwargs = split_example(example_inputs)
-        if kwargs and not _binds(self._module, kwargs):
-            # The module takes the dict itself.
-            args, kwargs = (kwargs,), {}
-        return dict(bind(self._module, args, kwargs).arguments)
-
     def _key(self, arguments: Any, specs: Sequence[Spec]) -> Any:
         """All that a program depends on, but for the lengths of its inputs."""
         return self._modes(), arguments, [spec.dtype for spec in specs]
@@ -363,14 +355,6 @@ def _owners(module: torch.nn.Module) -> dict[str, torch.nn.Module]:
         for name, tensor in holder.items()
         if tensor is not None
     }
-
-
-def _binds(module: torch.nn.Module, kwargs: Mapping[str, Any]) -> bool:
-    try:
-        inspect.signature(module.forward).bind(**kwargs)
-    except TypeError:
-        return False
-    return True
 
 
 def _shape_of(spec: Spec) -> list[int | None]:

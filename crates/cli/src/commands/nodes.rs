@@ -190,6 +190,9 @@ pub struct Agent {
     /// A folder on a local disk, where parameter tasks keep the rows that do not fit in their memory
     #[arg(long, value_name = "FOLDER")]
     disk: Option<PathBuf>,
+    /// The interpreter that runs users' own code, on a cluster of one user [default: none, and no such code runs]
+    #[arg(long, value_name = "PATH")]
+    python: Option<PathBuf>,
     /// After SIGTERM, how long it may take to move its shards and work elsewhere before it stops anyway
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "25")]
     notice: Duration,
@@ -235,6 +238,7 @@ impl Agent {
             insecure,
             read_roots,
             disk: self.disk,
+            python: self.python,
             upload_port: self.upload_port,
             notice: self.notice,
             ready_file: self.ready_file,

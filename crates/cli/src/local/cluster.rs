@@ -49,6 +49,9 @@ pub struct Options {
     /// A folder on a local disk, where parameter tasks keep the rows that do not fit in their memory
     #[arg(long, value_name = "FOLDER")]
     disk: Option<PathBuf>,
+    /// The interpreter that runs your own code. A cluster with TLS may have other users, and runs none [default: none]
+    #[arg(long, value_name = "PATH")]
+    python: Option<PathBuf>,
     /// Use mutual TLS, with credentials made in the data folder. A cluster that has had TLS keeps it
     #[arg(long)]
     tls: bool,
@@ -121,6 +124,7 @@ pub struct Cluster {
     shard_grace: Option<Duration>,
     read_roots: Vec<String>,
     disk: Option<PathBuf>,
+    python: Option<PathBuf>,
     offers: Offers,
     node_credentials: Option<PathBuf>,
     nodes: Vec<Node>,
@@ -145,6 +149,7 @@ impl Cluster {
             shard_grace: options.shard_grace,
             read_roots: options.read_roots,
             disk: options.disk.map(std::path::absolute).transpose()?,
+            python: options.python.filter(|_| !record.tls),
             nodes: Vec::new(),
             folder,
             record,
@@ -191,6 +196,7 @@ impl Cluster {
         }
         flags.extend(self.read_roots.iter().map(|root| format!("--read-root={root}")));
         flags.extend(self.disk.iter().map(|folder| format!("--disk={}", folder.display())));
+        flags.extend(self.python.iter().map(|path| format!("--python={}", path.display())));
         flags.extend(machine.spare.then(|| "--spare".into()).into_iter().chain(self.offers.flags()));
         let (name, address, log) = (machine.name.clone(), self.ports.any()?, self.folder.log(&machine.name));
         self.nodes.push(Node::new(Role::Agent, name, address, log, flags));

@@ -80,7 +80,7 @@ impl Compiled {
     pub fn has_fixed_sizes(&self) -> bool {
         self.step.graph.nodes().iter().all(|node| {
             let depends_on_data = match &node.op {
-                Op::Pure(pure) => pure.loops() || matches!(pure, Pure::Cond(_) | Pure::ReadBatch(_)),
+                Op::Pure(pure) => pure.loops() || matches!(pure, Pure::Cond(_)) || !pure.is_repeatable(),
                 _ => false,
             };
             !depends_on_data && node.outputs.iter().flat_map(|ty| &ty.dims).all(|dim| dim.known().is_some())

@@ -7,6 +7,7 @@
 mod control;
 mod emitter;
 mod sparse;
+mod stages;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -138,7 +139,7 @@ impl Backpropagation<'_> {
         }
         let node = self.emitter.graph.node(id).clone();
         if let Op::Pure(pure) = &node.op
-            && (pure.bodies().next().is_some() || pure.is_fused())
+            && (pure.bodies().next().is_some() || pure.is_fused() || matches!(pure, Pure::Stage(_)))
         {
             let outputs = (0..node.outputs.len() as u16).map(|output| Value { node: id, output });
             return self.visit_compound(id, &Vec::from_iter(outputs));
@@ -178,7 +179,7 @@ impl Backpropagation<'_> {
         self.reached[input.node.index()] && self.emitter.graph.type_of(input).dtype.widened().is_float()
     }
 
-    /// A branch, a loop or a fused operation passes the gradients of all its outputs back at once.
+    /// A branch, a loop, a stage or a fused operation passes the gradients of all its outputs back at once.
     fn visit_compound(&mut self, id: NodeId, outputs: &[Value]) -> Result<()> {
         let node = &self.emitter.graph.node(id).clone();
         let Op::Pure(op) = &node.op else { unreachable!("those are all pure") };
@@ -199,6 +200,7 @@ impl Backpropagation<'_> {
                     wanted.into_iter().zip(terms).filter_map(|(at, term)| Some((node.inputs[at], term?)));
                 return owed.try_for_each(|(input, term)| self.owe(input, term, replicas));
             }
+            Pure::Stage(stage) => stages::backward(&mut self.emitter, id, stage, &call)?,
             Pure::Cond(cond) => control::cond(&mut self.emitter, cond, &call)?,
             Pure::Scan(scan) => control::scan(&mut self.emitter, scan, &call)?,
             _ => return Err(self.emitter.graph.blame(id, "it has no gradient: use scan, or stop_gradient")),

@@ -30,6 +30,7 @@ mod reduce;
 mod reshape;
 mod rules;
 mod sharded;
+mod stage;
 mod unary;
 
 pub use self::effort::{needs_deadline, run_by_deadline};
@@ -64,6 +65,7 @@ pub use self::random::{RandomIntegers, RandomNormal, RandomUniform};
 pub use self::reduce::{Argmax, Argmin, Argsort, Cumsum, Reduce, TopK};
 pub use self::reshape::{Arange, BroadcastTo, ExpandDims, Reshape, Squeeze, SumTo};
 pub use self::sharded::{Ending, Formula, InputAxes, ShardedAxis, ShardedOp};
+pub use self::stage::{Axis, Pass, Stage};
 pub use self::unary::Unary;
 use crate::{Dim, GraphError, TensorType, Value};
 
@@ -179,6 +181,7 @@ operations! {
     Choose = "choose",
     Widen = "widen",
     Balance = "balance",
+    Stage = "stage",
 }
 
 impl Pure {

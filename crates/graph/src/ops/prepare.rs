@@ -36,9 +36,8 @@ impl Pure {
             return None;
         }
         let kernel = match (self, &forms[..]) {
-            (Self::Cond(_) | Self::While(_) | Self::Scan(_) | Self::Rehearsal(_) | Self::ReadBatch(_), _) => {
-                return None;
-            }
+            (Self::Cond(_) | Self::While(_) | Self::Scan(_) | Self::Rehearsal(_), _) => return None,
+            _ if !self.is_repeatable() => return None,
             (Self::Cast(Cast { dtype }), [x]) if x.dtype == *dtype => return Some(Prepared::View),
             (Self::Identity(_) | Self::StopGradient(_) | Self::NoGradient(_) | Self::Reshape(_), [_])
             | (Self::ExpandDims(_) | Self::Squeeze(_), [_]) => return Some(Prepared::View),

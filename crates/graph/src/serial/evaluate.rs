@@ -8,7 +8,7 @@ use stepwise_tensor::{Result, Tensor, TensorError};
 
 use super::update::Update;
 use super::value::VariableValue;
-use super::{BatchReader, elementwise, keys, rows, sums};
+use super::{Outside, elementwise, keys, rows, sums};
 use crate::ops::{Execution, Outputs};
 use crate::{GraphError, Node, NodeId, Op, Pure, Step, UpdateKind, Value, VariableRef};
 
@@ -22,7 +22,7 @@ pub(super) fn evaluate(
     feeds: &[Tensor],
     variables: &[&VariableValue],
     stop: &AtomicBool,
-    reader: Option<&BatchReader>,
+    outside: &Outside,
 ) -> std::result::Result<(Vec<Tensor>, Updates), GraphError> {
     let mut live = Live::new(step);
     let mut updates = Vec::new();
@@ -39,7 +39,7 @@ pub(super) fn evaluate(
             Op::Pure(product @ Pure::Matmul(_)) if live.is_only_summed(node, id) => {
                 sum_as_made(node, product, &inputs)
             }
-            _ => run(node, takes_slots, inputs, variables, &mut updates, stop, reader),
+            _ => run(node, takes_slots, inputs, variables, &mut updates, stop, outside),
         };
         let outputs = outputs.map_err(|error| step.graph.blame(id, error))?;
         for (output, tensors) in outputs.into_iter().enumerate() {
@@ -56,11 +56,21 @@ fn run(
     variables: &[&VariableValue],
     updates: &mut Updates,
     stop: &AtomicBool,
-    reader: Option<&BatchReader>,
+    outside: &Outside,
 ) -> Result<Vec<Replicas>> {
     Ok(match node.op {
-        Op::Pure(Pure::ReadBatch(ref read)) if let Some(reader) = reader => {
+        Op::Pure(Pure::ReadBatch(ref read)) if let Some(reader) = &outside.reader => {
             in_each_replica(node, inputs, |arguments| reader(read, arguments))?
+        }
+        // Its inputs are handed over, so that the runner can tell the last use of a tape.
+        Op::Pure(Pure::Stage(ref stage)) if let Some(run) = &outside.stages => {
+            in_each_replica(node, inputs, |given| {
+                run(
+                    stage,
+                    given.iter_mut().map(|it| std::mem::replace(it, Tensor::scalar(0))).collect(),
+                    stop,
+                )
+            })?
         }
         Op::Pure(ref pure) if pure.loops() => {
             in_each_replica(node, inputs, |arguments| run_loop(pure, arguments, stop))?

@@ -17,11 +17,21 @@ use std::sync::atomic::AtomicBool;
 use stepwise_tensor::{Tensor, TensorError};
 
 use self::value::VariableValue;
-use crate::ops::{Outputs, ReadBatch};
+use crate::ops::{Outputs, ReadBatch, Stage};
 use crate::{GraphError, Op, Step, UpdateKind, Variable, VariableRef};
 
 /// Runs a [`ReadBatch`] on its inputs, waiting for as long as that takes.
 pub type BatchReader = dyn Fn(&ReadBatch, &[Tensor]) -> Result<Outputs, TensorError> + Send + Sync;
+
+/// Runs a [`Stage`] on its inputs, and fails soon after the flag is set.
+pub type StageRunner = dyn Fn(&Stage, Vec<Tensor>, &AtomicBool) -> Result<Outputs, TensorError> + Send + Sync;
+
+/// What runs the operations that need files or another process.
+#[derive(Clone, Default)]
+struct Outside {
+    reader: Option<Arc<BatchReader>>,
+    stages: Option<Arc<StageRunner>>,
+}
 
 /// Past this many, threads wait on memory rather than help.
 const MAX_THREADS: usize = 16;
@@ -34,7 +44,7 @@ pub struct Interpreter {
     variables: BTreeMap<String, (Variable, VariableValue)>,
     /// Its own and not rayon's global pool, which a forked child would inherit without the threads.
     threads: Threads,
-    reader: Option<Arc<BatchReader>>,
+    outside: Outside,
 }
 
 /// With no pool, work goes to whichever the caller is in.
@@ -62,18 +72,28 @@ impl Interpreter {
         let count = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(MAX_THREADS));
         let threads =
             rayon::ThreadPoolBuilder::new().num_threads(count).build().expect("cannot start threads");
-        Self { variables: BTreeMap::new(), threads: Threads(Some(Arc::new(threads))), reader: None }
+        Self {
+            variables: BTreeMap::new(),
+            threads: Threads(Some(Arc::new(threads))),
+            outside: Outside::default(),
+        }
     }
 
     /// An empty workspace that starts no threads, for a caller that makes many and has a rayon pool.
     pub fn in_callers_pool() -> Self {
-        Self { variables: BTreeMap::new(), threads: Threads(None), reader: None }
+        Self { variables: BTreeMap::new(), threads: Threads(None), outside: Outside::default() }
     }
 
     /// Lets its steps read data.
     #[must_use]
     pub fn with_reader(self, reader: Arc<BatchReader>) -> Self {
-        Self { reader: Some(reader), ..self }
+        Self { outside: Outside { reader: Some(reader), ..self.outside }, ..self }
+    }
+
+    /// Lets its steps run their users' own code.
+    #[must_use]
+    pub fn with_stages(self, stages: Arc<StageRunner>) -> Self {
+        Self { outside: Outside { stages: Some(stages), ..self.outside }, ..self }
     }
 
     /// Creates those of the variables that do not exist yet: all of them, or on an error none.
@@ -125,7 +145,7 @@ impl Interpreter {
             }
             let before: Vec<&VariableValue> =
                 declared.iter().map(|variable| &variables[&variable.name].1).collect();
-            let (fetches, updates) = evaluate::evaluate(step, feeds, &before, stop, self.reader.as_deref())?;
+            let (fetches, updates) = evaluate::evaluate(step, feeds, &before, stop, &self.outside)?;
             for (variable, update) in updates {
                 let (_, value) = variables.get_mut(&declared[variable.index()].name).expect("declared above");
                 update.apply(value);

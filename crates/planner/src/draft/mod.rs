@@ -137,6 +137,7 @@ impl<'a> Drafter<'a> {
         );
         let net = partition::insert_transfers(net, links, costs);
         let net = partition::mirror_writes(net, &placed.standbys, links, costs);
+        partition::check_stages(flow, &net)?;
         let fit = || {
             let order = predict::by_urgency(&net, costs);
             memory::order_that_fits(flow, cluster, &placed.placement, &net, order)

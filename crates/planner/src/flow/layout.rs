@@ -58,7 +58,7 @@ impl Flow<'_> {
             Op::Lookup(variable) => {
                 self.shard_key(node.inputs[0], variable).map_or(Layout::Single, Layout::ByShard)
             }
-            Op::Pure(_) if self.is_trivial(id) => Layout::Anywhere,
+            Op::Pure(ref pure) if !matches!(pure, Pure::Stage(_)) && self.is_trivial(id) => Layout::Anywhere,
             Op::Pure(_) => self.rowwise_key(id).map_or(Layout::Single, Layout::ByShard),
             _ => Layout::Single,
         }

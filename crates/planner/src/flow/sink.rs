@@ -21,7 +21,9 @@ impl Flow<'_> {
 
     fn better_in_replicas(&self, id: NodeId) -> Option<u32> {
         let node = self.node(id);
-        let movable = matches!(node.op, Op::Pure(_)) && node.replicas.is_none() && !node.inputs.is_empty();
+        let movable = matches!(&node.op, Op::Pure(pure) if pure.is_repeatable())
+            && node.replicas.is_none()
+            && !node.inputs.is_empty();
         let replicas =
             self.computes_in(*self.readers(id).first()?).filter(|_| movable && self.is_free(id))?;
         let inside = |&reader: &NodeId| self.computes_in(reader) == Some(replicas);

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
-use stepwise_graph::Pure;
 use stepwise_graph::ops::Ending;
 use stepwise_program::{Action, Place, ShardRef, Standbys, TaskId};
 
@@ -65,11 +64,8 @@ impl<'a> Mirror<'a> {
         while let Some(at) = pending.pop() {
             for maker in self.net.work[at].needs().map(|wire| self.makers[wire.index()]) {
                 let is_repeatable = match self.net.work[maker].action {
-                    // The standby's machine may lack the files, or have other bytes in them.
-                    Some(Action::Compute(Pure::ReadBatch(_))) => false,
-                    Some(
-                        Action::Compute(_) | Action::Part(..) | Action::InSlices(_) | Action::ReadUpload(_),
-                    ) => true,
+                    Some(Action::Compute(ref pure)) => pure.is_repeatable(),
+                    Some(Action::Part(..) | Action::InSlices(_) | Action::ReadUpload(_)) => true,
                     Some(Action::Read(shard) | Action::ReadRows(shard) | Action::ListRows(shard)) => {
                         self.standbys_of(shard).contains(&standby)
                     }

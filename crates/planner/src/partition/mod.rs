@@ -6,6 +6,7 @@ mod launch;
 mod mirror;
 mod piggyback;
 mod programs;
+mod stages;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 pub(crate) use bundle::{Message, bundle};
 pub(crate) use mirror::mirror_writes;
+pub(crate) use stages::check_stages;
 use stepwise_program::{Action, MachineId, MachinePlan, Place};
 pub(crate) use transfers::insert_transfers;
 

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use stepwise_graph::{Constraint, GraphError, NodeId, Op, TaskKind, VariableRef};
+use stepwise_graph::{Constraint, GraphError, Node, NodeId, Op, Pure, TaskKind, VariableRef};
 use stepwise_program::Homes;
 
 use super::Room;
@@ -107,6 +107,14 @@ impl Constraints {
             if node.op.variable().is_none() && (!tasks.is_empty() || kind.is_some()) {
                 this.narrow(anchor, &sets[&(&tasks[..], *kind)])
                     .ok_or_else(|| flow.graph.blame(id, NOT_NEAR))?;
+            }
+        }
+        // A user's own code may take any amount of memory, so it keeps away from shards unless it is told otherwise.
+        let is_stage = |node: &Node| matches!(node.op, Op::Pure(Pure::Stage(_))) && node.replicas.is_none();
+        let compute = Constraint { kind: Some(TaskKind::Compute), ..Constraint::default() };
+        for (id, _) in flow.nodes().filter(|(_, node)| is_stage(node)) {
+            if let (anchor @ Anchor::Node(_), Ok(tasks)) = (this.anchor(id), Allowed::by(&compute, cluster)) {
+                this.narrow(anchor, &tasks);
             }
         }
         Ok(this)

@@ -38,8 +38,10 @@ pub(super) struct PyInterpreter(Interpreter);
 #[pymethods]
 impl PyInterpreter {
     #[new]
-    fn new() -> Self {
-        Self(Interpreter::new().with_reader(crate::data::reader()))
+    fn new(py: Python<'_>) -> PyResult<Self> {
+        let python: Option<_> = py.import("sys")?.getattr("executable")?.extract()?;
+        let stages = crate::stages::runner(python.unwrap_or_default());
+        Ok(Self(Interpreter::new().with_reader(crate::data::reader()).with_stages(stages)))
     }
 
     /// A snapshot, which shares each variable until one side writes to it.

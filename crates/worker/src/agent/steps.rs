@@ -193,6 +193,10 @@ impl Agent {
                     let refusal = TensorError::Invalid("only a task can read data".into());
                     events.extend(self.executor.batch_read(id, Err(refusal.into())));
                 }
+                Event::RunStage(request) => {
+                    let refusal = TensorError::Invalid("only a task can run a user's code".into());
+                    events.extend(self.executor.batch_read(request.id, Err(refusal.into())));
+                }
                 // A machine that has taken over another's part runs both ends of the transfers between the two.
                 Event::Send(to, transfer) if to == Place::Agent(self.id()) => self.deliver(None, transfer),
                 Event::Send(to, transfer) => self.send(to, transfer),

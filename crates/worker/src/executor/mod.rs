@@ -14,6 +14,7 @@ mod registers;
 mod run;
 mod runs;
 mod schedule;
+mod stages;
 mod table;
 mod turn;
 
@@ -44,6 +45,7 @@ use self::registers::{Registers, Waiter};
 use self::run::Run;
 use self::runs::Runs;
 use self::schedule::Schedule;
+pub use self::stages::StageRequest;
 use self::table::Table;
 pub(crate) use self::table::starts_by_itself;
 use crate::Thresholds;
@@ -62,6 +64,8 @@ pub enum Event {
     Failed(StepKey, Failure),
     /// A batch to read, and then give to [`Executor::batch_read`].
     ReadBatch(BatchRequest),
+    /// A call of a user's own code, whose results are for [`Executor::batch_read`] too.
+    RunStage(Box<StageRequest>),
     /// Fetch these rows from the store, and then call [`Executor::batch_read`].
     ReadUpload(BatchId, Box<stepwise_program::UploadRead>),
 }

@@ -305,6 +305,16 @@ impl Turn<'_> {
                 self.events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
                 Started::Asked
             }
+            Action::Compute(Pure::Stage(stage)) => {
+                let (workspace, stage, inputs) = (run.key.workspace, stage.clone(), std::mem::take(*inputs));
+                self.events.push(Event::RunStage(Box::new(super::StageRequest {
+                    id,
+                    workspace,
+                    stage,
+                    inputs,
+                })));
+                Started::Asked
+            }
             Action::ReadUpload(read) => {
                 self.events.push(Event::ReadUpload(id, read.clone()));
                 Started::Asked

@@ -65,6 +65,8 @@ pub enum TaskOutput {
     ReadFile(u64, TensorRead, String),
     /// Read a batch of data, and then call [`Task::batch_read`].
     ReadBatch(BatchRequest),
+    /// Call a user's own code, and then [`Task::batch_read`].
+    RunStage(Box<crate::StageRequest>),
     /// Do this when steps can spare the link. Later outputs may overtake it.
     Bulk(Box<Self>),
     /// End the process for this reason, as if it had crashed. The task says nothing else from now on.
@@ -78,6 +80,7 @@ impl From<Event> for TaskOutput {
             Event::Done(key, _) => FromTask::Staged(key),
             Event::Failed(key, failure) => FromTask::Failed(key, failure),
             Event::ReadBatch(request) => return Self::ReadBatch(request),
+            Event::RunStage(request) => return Self::RunStage(request),
             Event::ReadUpload(..) => unreachable!("the task itself asks for an upload's parts"),
         })
     }

@@ -5,6 +5,7 @@ A TorchRec `JaggedTensor` is given as an `sw.Ragged`, and a `KeyedJaggedTensor` 
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import dataclasses
 import enum
@@ -75,11 +76,12 @@ def _is_a(value: Any, class_name: str) -> bool:
     )
 
 
-def split_example(example: Any) -> tuple[tuple[Any, ...], dict[str, Any]]:
-    """Positional and keyword arguments, from a tuple, a dict of keywords, or the only argument."""
+def bind_example(module: torch.nn.Module, example: Any) -> dict[str, Any]:
+    """Its arguments by name, from a tuple, a dict of keywords, or the only argument, which may be a dict."""
     if isinstance(example, dict):
-        return (), example
-    return (tuple(example) if type(example) in (tuple, list) else (example,)), {}
+        with contextlib.suppress(TypeError):
+            return dict(inspect.signature(module.forward).bind(**example).arguments)
+    return dict(bind(module, example if type(example) in (tuple, list) else (example,), {}).arguments)
 
 
 def bind(module: torch.nn.Module, args: Sequence[Any], kwargs: Mapping[str, Any]) -> inspect.BoundArguments:

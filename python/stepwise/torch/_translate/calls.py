@@ -107,10 +107,8 @@ class Calls(Implied):
                 old = buffers.get(name, self._variables[name])
                 buffers[name] = value if condition is None else sw.where(condition, value, old)
         for name, value in buffers.items():
-            variable, kept = self._variables[name], _of_first_replica(value)
-            effects.append(variable.assign(kept))
-            if variable.dtype.kind == "f":
-                effects.append(_gains_no_nan(variable, kept))
+            kept, updates = assigning(variable := self._variables[name], value)
+            effects += updates
             if (flag := self._has_changed.get(name)) is not None:
                 effects.append(flag.assign(flag | (kept != variable).any()))
                 self._graph._side_effects.add(flag.name)
@@ -195,6 +193,12 @@ def _after(checks: Sequence[sw.Tensor], x: sw.Tensor) -> sw.Tensor:
     for check in checks:
         x = sw.check(check, "a check of the module failed", x)
     return x
+
+
+def assigning(buffer: sw.Variable, value: sw.Tensor) -> tuple[sw.Tensor, list[Any]]:
+    """A buffer's new value, given each replica's, and the effects that check it and assign it."""
+    update = buffer.assign(kept := _of_first_replica(value))
+    return kept, [update, _gains_no_nan(buffer, kept)] if buffer.dtype.kind == "f" else [update]
 
 
 def _gains_no_nan(buffer: sw.Variable, value: sw.Tensor) -> sw.Tensor:

@@ -187,7 +187,7 @@ impl Pure {
         }
     }
 
-    /// The size of its value if it is a constant, of its message or its list of files, or of those in its bodies.
+    /// The size of its value if it is a constant, of its message, its code or its list of files, or of those in its bodies.
     pub fn constant_bytes(&self) -> u64 {
         match self {
             Self::Constant(value) => value.bytes().len() as u64,
@@ -195,6 +195,7 @@ impl Pure {
                 message.len() as u64
             }
             Self::ReadBatch(read) => read.dataset.bytes(),
+            Self::Stage(stage) => stage.bytes(),
             _ => {
                 self.bodies().flat_map(|body| &body.0.source.lines).map(|line| line.op.constant_bytes()).sum()
             }
@@ -220,6 +221,7 @@ impl Pure {
             Self::While(op) => While { condition: bare(&op.condition), body: bare(&op.body) }.into(),
             Self::Scan(op) => Scan { body: bare(&op.body), ..*op }.into(),
             Self::Rehearsal(op) => Rehearsal { body: bare(&op.body) }.into(),
+            Self::Stage(stage) => stage.without_code().into(),
             plain => plain.clone(),
         }
     }

@@ -264,7 +264,7 @@ impl<'a> Finder<'a> {
 
     fn is_rowwise(&self, pure: &Pure, inputs: &[Value], rows: Rows) -> bool {
         match rows {
-            Rows::Scalar => pure.bodies().next().is_none() && !matches!(pure, Pure::ReadBatch(_)),
+            Rows::Scalar => pure.bodies().next().is_none() && pure.is_repeatable(),
             _ => pure.is_rowwise(&Vec::from_iter(inputs.iter().map(|&input| self.flow.type_of(input)))),
         }
     }

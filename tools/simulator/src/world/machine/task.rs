@@ -245,6 +245,7 @@ impl TaskProcess {
             TaskOutput::ReadBatch(_) | TaskOutput::ReadFile(..) => {
                 unreachable!("no simulated workload reads files")
             }
+            TaskOutput::RunStage(_) => unreachable!("no simulated workload has code of its own"),
             TaskOutput::WritePart(id, path, piece) => {
                 env.call_store(
                     (self.machine, self.store),

@@ -1,0 +1,149 @@
+"""Turns code into text for a stage's process, and back. Only that process ever loads it.
+
+What is installed goes by name, and must be there in the same version. The user's own files go by value.
+"""
+
+from __future__ import annotations
+
+import base64
+import contextlib
+import hashlib
+import importlib
+import io
+import marshal
+import pickle
+import sys
+import types
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple, Protocol
+
+import cloudpickle
+import numpy as np
+
+from stepwise._graph.lock import building
+
+Backward = Callable[[Mapping[int, np.ndarray], bool], Sequence[Any]]
+"""From the gradients of some results, by their positions, to that of each argument that has one. It is told
+whether it is being called for the last time."""
+Reducer = Callable[[Any], Any]
+"""As `Pickler.reducer_override`."""
+
+_TRACKERS = {cloudpickle.cloudpickle._make_skeleton_class: 4, cloudpickle.cloudpickle._make_skeleton_enum: 5}
+"""Which argument of each is an id that is drawn at random, and so would differ between two runs."""
+
+
+class Code(Protocol):
+    """What a stage's process runs."""
+
+    def forward(
+        self, arguments: Sequence[np.ndarray], differentiable: Sequence[int], seed: int
+    ) -> tuple[Sequence[Any], Backward]:
+        """The arguments are read-only, and last only until it returns."""
+
+
+class Packed(NamedTuple):
+    """Code as an operation holds it."""
+
+    text: str
+    digest: str
+    """The same in each run of a program, wherever its files and lines are, since keys are bound to it."""
+
+
+def pack(code: Code, reducer: Reducer = lambda _: NotImplemented, imports: Iterable[str] = ()) -> Packed:
+    """`imports` are packages that it needs for what importing them does, though it does not name them."""
+    pickler = _Pickler(reducer)
+    body, meaning = pickler.dumps(code), _Meaning(reducer).dumps(code)
+    versions = {name: _version_of(name) for name in sorted({*pickler.packages, *imports})}
+    text = base64.b64encode(pickle.dumps((sys.version_info[:2], versions, body))).decode()
+    return Packed(text, hashlib.sha256(meaning).hexdigest())
+
+
+def unpack(text: str) -> Code:
+    """Raises `ImportError` if this interpreter lacks something that it was packed with."""
+    python, versions, body = pickle.loads(base64.b64decode(text))
+    if python != sys.version_info[:2]:
+        raise ImportError("it is from Python {}.{}, and this is {}.{}".format(*python, *sys.version_info))
+    for name, version in versions.items():
+        if (own := _version_of(name)) != version:
+            raise ImportError(f"it was made with {name} {version}, and this machine has {own}")
+    return pickle.loads(body)
+
+
+def _version_of(package: str) -> str:
+    """Without any local part, so that a client's build for processors matches a worker's for GPUs."""
+    return str(getattr(importlib.import_module(package), "__version__", "")).partition("+")[0]
+
+
+def _is_users(module: types.ModuleType) -> bool:
+    file, package = getattr(module, "__file__", None) or "", module.__name__.partition(".")[0]
+    is_ours_or_standard = package == "stepwise" or package in sys.stdlib_module_names
+    return file.endswith(".py") and "-packages" not in file and not is_ours_or_standard
+
+
+class _Pickler(cloudpickle.Pickler):
+    def __init__(self, reducer: Reducer) -> None:
+        self._file, self._reducer = io.BytesIO(), reducer
+        super().__init__(self._file)
+        self.packages: set[str] = set()
+        """Those that it has named. Stepwise is left out, so that machines can be upgraded under a loop."""
+        self._by_value = contextlib.ExitStack()
+
+    def dumps(self, value: Any) -> bytes:
+        # Which modules go by value is a setting of the whole process.
+        with building, self._by_value:
+            self.dump(value)
+        return self._file.getvalue()
+
+    def reducer_override(self, value: Any) -> Any:
+        if (reduced := self._reducer(value)) is not NotImplemented:
+            return reduced
+        if type(value) is types.CodeType:
+            # A traceback needs the file's name, which cloudpickle would leave out.
+            return marshal.loads, (marshal.dumps(value),)
+        if isinstance(value, type | types.FunctionType | types.BuiltinFunctionType | types.ModuleType):
+            self._note(value.__name__ if isinstance(value, types.ModuleType) else value.__module__ or "")
+        # A library may put an object of its own class in a module's place, as `torch.ops` is.
+        is_special = isinstance(value, types.ModuleType) and type(value) is not types.ModuleType
+        if is_special and value is sys.modules.get(name := value.__name__):
+            return importlib.import_module, (name,)
+        reduced = super().reducer_override(value)
+        if reduced is not NotImplemented and (at := _TRACKERS.get(reduced[0])) is not None:
+            return reduced[0], (*reduced[1][:at], None, *reduced[1][at + 1 :]), *reduced[2:]
+        return reduced
+
+    def _note(self, name: str) -> None:
+        module, package = sys.modules.get(name), name.partition(".")[0]
+        if module is None or package in ("__main__", "cloudpickle", "stepwise", *sys.stdlib_module_names):
+            return
+        if not _is_users(module):
+            self.packages.add(package)
+        elif name not in cloudpickle.list_registry_pickle_by_value():
+            self._by_value.enter_context(_by_value(module))
+
+
+@contextlib.contextmanager
+def _by_value(module: types.ModuleType) -> Iterator[None]:
+    cloudpickle.register_pickle_by_value(module)
+    try:
+        yield
+    finally:
+        cloudpickle.unregister_pickle_by_value(module)
+
+
+class _Meaning(_Pickler):
+    """Leaves out files and lines, the order of sets, and whether equal strings are one object."""
+
+    def persistent_id(self, value: Any) -> Any:
+        if type(value) is str:
+            return value.encode(errors="surrogatepass")
+        if type(value) is types.CodeType:
+            signature = value.co_argcount, value.co_kwonlyargcount, value.co_flags, value.co_varnames
+            return signature, value.co_code, value.co_consts, value.co_names
+        if type(value) in (set, frozenset) and all(type(it) in (str, bytes, int) for it in value):
+            return sorted(value, key=repr)
+        if type(value) is dict and not _PLACES.isdisjoint(value):
+            return [it for it in value.items() if it[0] not in _PLACES]
+        return None
+
+
+_PLACES = frozenset(["__file__", "__path__", "__cached__", "__spec__", "__loader__", "__firstlineno__"])
