@@ -13,7 +13,6 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 
 ## Late calls
 
-- With 30,000 keys of 1,000 characters, each restore to and fro takes longer than the last: 22 s after six minutes of that, with 1.9 GB in the client and under 100 MB in each master. So the program `listing_losses_exhausts_the_masters` no longer ends in 480 s, where it took 39 s at `4fbad071`. `f19ea620` is as slow. The likely cause is that a restore now lists every loss.
 - Six small saves in 522 got `OutcomeUnknown` from [a store that only straggles](bugs/small_saves_fail_on_a_store_that_only_straggles.md), at a load of about 170. Ten in 653 did so in a later run, at a like load. Neither was traced.
 - On an overloaded machine, 24 calls ended after 30.0 to 35.5 s. Without the client's own pauses, one still took 30.2 s (turnover, seed 83; [the eighth check](promise-check-8.md)).
 
