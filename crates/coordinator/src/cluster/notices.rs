@@ -1,6 +1,7 @@
 //! Whether the shards of a machine that has been given notice will get away in time.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use stepwise_protocol::control::Backlog;
@@ -18,6 +19,19 @@ const BACKLOG_KEPT: Duration = Duration::from_secs(2);
 const AMPLE_SHARE: f64 = 0.1;
 /// Pieces are confirmed in bursts, so what a link can do is judged over about this long.
 const RATE_AVERAGED: Duration = Duration::from_secs(4);
+/// A test of a leaving machine's own link sends as much as it has at best carried in this time, within these sizes.
+const TEST_PADDING: (Duration, RangeInclusive<usize>) = (Duration::from_millis(100), 32 << 10..=1 << 20);
+/// Its destination is to blame if the padding went there and back this many times as fast as its shards are going one way.
+const BLAMED_AT: f64 = 2.0;
+/// How long such a test holds, and how soon another may follow it.
+const TEST_HOLDS: Duration = Duration::from_secs(3);
+
+/// Padding between the leader and a leaving machine, which tells a slow destination from a slow spell of the machine's own link.
+#[derive(Clone, Copy, Debug)]
+enum LinkTest {
+    Sent { at: Duration, bytes: usize },
+    Ended { at: Duration, bytes_a_second: f64 },
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Notice {
@@ -38,11 +52,14 @@ pub(crate) struct Notice {
     has_time_for_reads: bool,
     /// The first and the last of the reports by which the shards will be late, unless one since has said otherwise.
     late: Option<(Duration, Duration)>,
+    link_test: Option<LinkTest>,
+    /// Whether that test has shown its own link to be far quicker than its shards are going.
+    is_own_link_well: bool,
 }
 
 impl Notice {
-    /// The tasks share one link, so only their sums tell.
-    pub fn note_backlog(&mut self, task: u16, backlog: Backlog, now: Duration) {
+    /// The tasks share one link, so only their sums tell. Gives the size of any padding that should test that link.
+    pub fn note_backlog(&mut self, task: u16, backlog: Backlog, now: Duration) -> Option<usize> {
         // Half a second says little by itself.
         let earlier = self.backlogs.get(&task).map(|(_, it)| it.bytes_a_second);
         let bytes_a_second = earlier.map_or(backlog.bytes_a_second, |it| it.midpoint(backlog.bytes_a_second));
@@ -65,15 +82,38 @@ impl Notice {
         self.steady_rate = (steady + weight * (rate - steady), now);
         self.best_rate = self.best_rate.max(self.steady_rate.0);
         let at_best = self.best_rate * backlog.time_left.as_secs_f64();
-        // The machine's own link may be what is slow, so much that has arrived is given up only with time to spare.
-        let allowed = if gained > unsent { Backlog::TIGHT_SHARE * at_best } else { at_best };
+        self.link_test.take_if(|test| matches!(*test, LinkTest::Ended { at, .. } if now - at >= TEST_HOLDS));
+        // Only a rate that was measured after the test is compared with it, since a slow spell may just have ended.
+        self.is_own_link_well = matches!(self.link_test, Some(LinkTest::Ended { at, bytes_a_second })
+            if now - at >= 2 * Backlog::EVERY && bytes_a_second > BLAMED_AT * rate);
+        // While the machine's own link may be what is slow, much that has arrived is given up only with time to spare.
+        let allowed =
+            if gained > unsent && !self.is_own_link_well { Backlog::TIGHT_SHARE * at_best } else { at_best };
         let whole = if self.was_interrupted { self.shard_bytes.values().sum::<u64>() as f64 } else { 0.0 };
-        self.is_committed = unsent <= at_best && self.began.1.max(whole) > allowed;
+        let afresh = self.began.1.max(whole);
+        self.is_committed = unsent <= at_best && afresh > allowed;
         // Once the rate is known, reads that have had to wait do not take the end of the notice either.
         let may_have_time = self.has_time_for_reads || passed < RATE_AVERAGED;
         self.has_time_for_reads = may_have_time && unsent < AMPLE_SHARE * at_best;
-        self.late = (unsent > sendable && !self.is_committed)
-            .then(|| (self.late.map_or(now, |(first, _)| first), now));
+        let is_late = unsent > sendable;
+        self.late = is_late.then(|| (self.late.map_or(now, |(first, _)| first), now));
+        let is_in_doubt = is_late && self.is_committed && afresh <= at_best;
+        (is_in_doubt && self.link_test.is_none()).then(|| {
+            let (time, sizes) = TEST_PADDING;
+            let bytes = ((self.best_rate * time.as_secs_f64()) as usize).clamp(*sizes.start(), *sizes.end());
+            self.link_test = Some(LinkTest::Sent { at: now, bytes });
+            bytes
+        })
+    }
+
+    /// So much padding has come back from the machine.
+    pub fn note_padding(&mut self, returned: usize, now: Duration) {
+        if let Some(LinkTest::Sent { at, bytes }) = self.link_test
+            && bytes == returned
+        {
+            let bytes_a_second = bytes as f64 / (now - at).as_secs_f64();
+            self.link_test = Some(LinkTest::Ended { at: now, bytes_a_second });
+        }
     }
 
     /// Its shards had set out before it last joined, and steps may have been held back already.
@@ -106,6 +146,7 @@ impl Notice {
 
     /// Whether its shards will not arrive in time even so.
     pub fn is_too_short(&self) -> bool {
-        self.late.is_some_and(|(first, last)| last - first >= LATE_FOR)
+        !self.is_committed
+            && self.late.is_some_and(|(first, last)| self.is_own_link_well || last - first >= LATE_FOR)
     }
 }

@@ -54,8 +54,10 @@ impl Coordinator {
             Report::Superseded => self.durability.note_later_term(&mut self.cx),
             Report::Leaving => self.note_notice(machine),
             Report::Backlog(task, backlog) => {
-                if let Some(notice) = &mut self.cx.members.machines[machine.index()].notice {
-                    notice.note_backlog(task, backlog, self.cx.now);
+                if let Some(notice) = &mut self.cx.members.machines[machine.index()].notice
+                    && let Some(bytes) = notice.note_backlog(task, backlog, self.cx.now)
+                {
+                    self.cx.send_padding(machine, bytes);
                 }
             }
             Report::UnfinishedCopies(copies) => self.note_unfinished_copies(machine, copies),
@@ -69,7 +71,11 @@ impl Coordinator {
                     self.note_growth(machine);
                 }
             }
-            Report::Padding(_) => {}
+            Report::Padding(bytes) => {
+                if let Some(notice) = &mut self.cx.members.machines[machine.index()].notice {
+                    notice.note_padding(bytes.len(), self.cx.now);
+                }
+            }
             Report::Busy => self.cx.pong(machine),
             Report::HeardNothing(length) => self.cx.note_unheard(machine, length),
             Report::LinkBroke(peer) => {

@@ -242,11 +242,16 @@ impl Context {
                 self.members.relays.stop_watching(machine);
             }
             if self.health.link_test.as_mut().is_some_and(|test| test.note_ping(machine, self.now)) {
-                self.health.pings.note_bulk(machine);
-                self.command_at_once(machine, Command::Padding(vec![0; PADDING_BYTES]));
+                self.send_padding(machine, PADDING_BYTES);
             }
             self.command_at_once(machine, Command::Ping);
         }
+    }
+
+    /// Has a machine send these many bytes back. Its next ping waits behind them.
+    pub fn send_padding(&mut self, machine: MachineId, bytes: usize) {
+        self.health.pings.note_bulk(machine);
+        self.command_at_once(machine, Command::Padding(vec![0; bytes]));
     }
 
     fn suspect_silent_machines(&mut self, is_held_up_by: impl Fn(&Self, Suspect, Duration) -> bool) {

@@ -449,7 +449,6 @@ fn reads_go_on_beside_steps_that_wait_if_there_is_ample_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: rescue_keeps_a_destination_that_has_become_slow")]
 fn a_shard_that_is_half_sent_leaves_a_crawling_destination_while_it_could_just_start_again() {
     let (mut world, _) = trained(3, 1);
     set_out(&mut world);
@@ -460,7 +459,7 @@ fn a_shard_that_is_half_sent_leaves_a_crawling_destination_while_it_could_just_s
         world.report(PARAMETER, Report::Backlog(0, crawl));
         world.pass(Backlog::EVERY);
     }
-    assert!(!holds(&world, PARAMETER), "known issue: rescue_keeps_a_destination_that_has_become_slow");
+    assert!(!holds(&world, PARAMETER));
 }
 
 #[test]
@@ -471,7 +470,12 @@ fn a_slow_spell_sends_no_shard_elsewhere_that_has_no_time_to_start_again() {
     need(&mut world, 0.75, seconds(1));
     let burst = Backlog { unsent_bytes: 25_000_000, bytes_a_second: 3_000_000, time_left: seconds(37) };
     world.report(PARAMETER, Report::Backlog(0, burst));
+    // Padding shares the slow link, and so takes half a second, which is less than it really would.
+    world.agents[PARAMETER].padding = Some(Vec::new());
     for _ in 0..10 {
+        for bytes in world.agents[PARAMETER].padding.replace(Vec::new()).unwrap() {
+            world.report(PARAMETER, Report::Padding(bytes));
+        }
         let time_left = seconds(60) - world.now;
         world.report(
             PARAMETER,
@@ -480,6 +484,32 @@ fn a_slow_spell_sends_no_shard_elsewhere_that_has_no_time_to_start_again() {
         world.pass(Backlog::EVERY);
     }
     assert!(holds(&world, PARAMETER));
+}
+
+#[test]
+fn a_destination_is_not_blamed_for_a_slow_spell_that_ended_as_the_link_was_tested() {
+    let (mut world, _) = trained(3, 1);
+    set_out(&mut world);
+    need(&mut world, 0.75, seconds(1));
+    world.agents[PARAMETER].padding = Some(Vec::new());
+    let (mut tests, mut bytes_a_second) = (0, 50_000);
+    for _ in 0..24 {
+        let (unsent_bytes, time_left) = (13_000_000, seconds(60) - world.now);
+        world.report(PARAMETER, Report::Backlog(0, Backlog { unsent_bytes, bytes_a_second, time_left }));
+        let padding = world.agents[PARAMETER].padding.replace(Vec::new()).unwrap();
+        tests += padding.len();
+        // The first test meets the spell. The second, when the shard has long been late, does not.
+        if tests == 1 {
+            world.pass(Backlog::EVERY);
+            world.pass(seconds(padding.len() as u64));
+        }
+        padding.into_iter().for_each(|bytes| world.report(PARAMETER, Report::Padding(bytes)));
+        if tests != 1 {
+            world.pass(Backlog::EVERY);
+        }
+        bytes_a_second = if tests < 2 { 50_000 } else { 1_000_000 };
+    }
+    assert_eq!((tests, holds(&world, PARAMETER)), (2, true));
 }
 
 #[test]

@@ -197,9 +197,13 @@ impl World {
             }
             Command::Remember(memo) => self.agents[machine].memo = Some(memo),
             Command::GrantUpload(grant) => _ = self.agents[machine].leases.insert(grant.id, grant.lease),
-            Command::Padding(_) => {
-                self.agents[machine].is_behind_padding = self.agents[machine].has_thin_link
+            Command::Padding(_) if self.agents[machine].has_thin_link => {
+                self.agents[machine].is_behind_padding = true
             }
+            Command::Padding(bytes) => match &mut self.agents[machine].padding {
+                Some(waiting) => waiting.push(bytes),
+                None => self.queue_report(machine, Report::Padding(bytes)),
+            },
             Command::Ping if self.agents[machine].is_behind_padding => {}
             Command::Ping => self.queue_report(machine, Report::Alive),
             Command::ForgetWorkspace(workspace) => {

@@ -65,6 +65,8 @@ pub struct Agent {
     /// It leaves the test to answer a ping that is behind padding.
     pub has_thin_link: bool,
     pub is_behind_padding: bool,
+    /// If set, padding waits here for the test to return it.
+    pub padding: Option<Vec<Vec<u8>>>,
     /// What it has seen of its own halts.
     pub downtime: Downtime,
     /// The last lease that it was given for each upload.
