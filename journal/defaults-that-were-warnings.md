@@ -19,7 +19,7 @@ It applies to any listener at the loopback without TLS, so nodes that are starte
 Two traps were seen before any test. A socket that its process has closed is reported as root's, so a caller could send a request and close at once. And a lookup that finds no connection gives a *listener* at that port.
 So a socket counts only if it has an inode and is not listening. An agent also checks its master's account, or another account could take the port of a master that is down.
 
-A kernel without `sock_diag`, such as some sandboxes', refuses every connection and logs that TLS is needed. That has not been tried.
+The first version had only `sock_diag`, and so would have refused every connection under gVisor, in which rented GPU machines often run. Where it is missing, the account comes from `/proc/net/tcp`.
 
 ## Both copies on one host
 

@@ -29,7 +29,8 @@ impl SendQueue {
 
     /// The bytes that the peer has not acknowledged. There are none on a system that does not tell.
     pub async fn bytes(&self) -> u64 {
-        let rows: Vec<_> = self.lock().iter().map(|ends| ends.map(spell).join(" ")).collect();
+        let rows: Vec<_> =
+            self.lock().iter().map(|ends| ends.map(stepwise_transport::as_in_table).join(" ")).collect();
         let read = move || {
             let tables = ["/proc/net/tcp", "/proc/net/tcp6"].map(std::fs::read_to_string);
             tables.iter().flatten().flat_map(|table| rows.iter().filter_map(|row| queued(table, row))).sum()
@@ -40,16 +41,6 @@ impl SendQueue {
     fn lock(&self) -> MutexGuard<'_, VecDeque<[SocketAddr; 2]>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-/// An address as the table has it.
-fn spell(address: SocketAddr) -> String {
-    let octets = match address {
-        SocketAddr::V4(address) => address.ip().octets().to_vec(),
-        SocketAddr::V6(address) => address.ip().octets().to_vec(),
-    };
-    let words = octets.as_chunks().0.iter().map(|&word| format!("{:08X}", u32::from_ne_bytes(word)));
-    format!("{}:{:04X}", String::from_iter(words), address.port())
 }
 
 /// In a row, the two addresses are followed by the state, and then by the lengths of the two queues.

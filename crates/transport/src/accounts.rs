@@ -23,7 +23,8 @@ impl Security {
             return Ok(());
         }
         let unknown = |error| Error::Denied(format!("cannot tell whose {far} is, so use TLS: {error}"));
-        match account_of(far, near).map_err(unknown)? {
+        // Sandboxes such as gVisor have only the table.
+        match look_up(far, near).or_else(|_| find_in_table(far, near)).map_err(unknown)? {
             Some(account) if account == 0 || account == rustix::process::geteuid().as_raw() => Ok(()),
             Some(account) => {
                 Err(Error::Denied(format!("{far} is of another account, with the id {account}")))
@@ -34,7 +35,7 @@ impl Security {
 }
 
 /// The account that has the socket at `own` which is connected to `other`, unless that has been closed.
-fn account_of(own: SocketAddr, other: SocketAddr) -> io::Result<Option<u32>> {
+fn look_up(own: SocketAddr, other: SocketAddr) -> io::Result<Option<u32>> {
     let (header_bytes, request_bytes, answer_bytes) = BYTES;
     let octets = |address: SocketAddr| match address.ip().to_canonical() {
         IpAddr::V4(address) => [&address.octets()[..], &[0; 12]].concat(),
@@ -71,6 +72,28 @@ fn account_of(own: SocketAddr, other: SocketAddr) -> io::Result<Option<u32>> {
     Ok((state != LISTENING && inode != 0).then_some(account))
 }
 
+/// The same, from a list of all sockets, which is far slower on a machine that has thousands.
+fn find_in_table(own: SocketAddr, other: SocketAddr) -> io::Result<Option<u32>> {
+    let table = std::fs::read_to_string(if own.is_ipv4() { "/proc/net/tcp" } else { "/proc/net/tcp6" })?;
+    let ends = [own, other].map(as_in_table);
+    Ok(table.lines().find_map(|row| match Vec::from_iter(row.split_whitespace())[..] {
+        [_, near, far, _, _, _, _, account, _, inode, ..] if ends == [near, far] && inode != "0" => {
+            account.parse().ok()
+        }
+        _ => None,
+    }))
+}
+
+/// An address as `/proc/net/tcp` has it.
+pub fn as_in_table(address: SocketAddr) -> String {
+    let octets = match address {
+        SocketAddr::V4(address) => address.ip().octets().to_vec(),
+        SocketAddr::V6(address) => address.ip().octets().to_vec(),
+    };
+    let words = octets.as_chunks().0.iter().map(|&word| format!("{:08X}", u32::from_ne_bytes(word)));
+    format!("{}:{:04X}", String::from_iter(words), address.port())
+}
+
 #[cfg(test)]
 mod tests {
     use std::net::{TcpListener, TcpStream};
@@ -82,9 +105,10 @@ mod tests {
         for listener in ["127.0.0.1:0", "[::1]:0"].into_iter().flat_map(TcpListener::bind) {
             let near = listener.local_addr().unwrap();
             let (caller, (_answerer, far)) = (TcpStream::connect(near).unwrap(), listener.accept().unwrap());
-            assert_eq!(account_of(far, near).unwrap(), Some(rustix::process::geteuid().as_raw()));
+            let accounts = || [look_up, find_in_table].map(|find| find(far, near).unwrap());
+            assert_eq!(accounts(), [Some(rustix::process::geteuid().as_raw()); 2]);
             drop(caller);
-            assert_eq!(account_of(far, near).unwrap(), None);
+            assert_eq!(accounts(), [None; 2]);
         }
     }
 }

@@ -21,6 +21,7 @@ mod security;
 mod tuning;
 pub mod web;
 
+pub use accounts::as_in_table;
 pub use connection::{Connection, Receiver, Sender, connect, connect_with, next_connection_number};
 pub use delivery::{Backlog, Delivery, EarlyArrivals, LEAST_PROGRESS_BYTES, QueuedPackets};
 pub use error::{Error, Result};
