@@ -10,7 +10,6 @@ from torch import nn
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 import stepwise as sw
-from stepwise.torch._verify.memory import memory_bytes
 
 IDS = torch.tensor([1, 2, 3])
 
@@ -121,11 +120,10 @@ def test_a_buffer_whose_elements_share_their_memory_is_served():
     )
 
 
-def test_a_comparison_takes_no_more_than_a_containers_memory(tmp_path):
-    (limit := tmp_path / "memory.max").write_text("max\n")
-    assert memory_bytes(limit) == memory_bytes(tmp_path / "absent") > 4096
-    limit.write_text("4096\n")
-    assert memory_bytes(limit) == 4096
+def test_a_comparison_takes_no_more_than_a_containers_memory(monkeypatch):
+    monkeypatch.setattr(sw._core, "memory_bytes", lambda: 4096)
+    with pytest.raises(sw.GraphError, match="load it on a machine that has as much"):
+        sw.torch.load(nn.Linear(256, 256), (torch.ones(2, 256),), sw.Graph())
 
 
 def test_a_dict_may_have_another_order_than_the_example_unless_that_matters():

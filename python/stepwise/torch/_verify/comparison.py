@@ -18,6 +18,7 @@ import numpy as np
 import torch
 
 import stepwise as sw
+from stepwise import _core
 from stepwise._graph.nodes import ambient, setting
 from stepwise.torch._capture.arguments import Ready, call_module, flatten_results, with_ready
 from stepwise.torch._capture.convert import described
@@ -26,7 +27,6 @@ from stepwise.torch._translate.rules import Context
 from stepwise.torch._translate.rules.random import STEADY_DRAW
 from stepwise.torch._translate.rules.table import lookups
 from stepwise.torch._translate.translator import translate
-from stepwise.torch._verify.memory import memory_bytes
 from stepwise.torch._verify.sandbox import Undoing, Withholding, sandbox
 from stepwise.torch._verify.stand_ins import FOLDED_ROWS, Folding, tables_to_fold, value_of
 from stepwise.torch._weights import Weight, on_the_processor, to_array
@@ -71,7 +71,7 @@ def differences(
 ) -> list[str]:
     """How the program differs from the module, on the first inputs that it takes. It is left as it was."""
     comparison, failures = _Comparison(module, weights, program, arguments), []
-    if (needed := comparison.bytes()) > memory_bytes():
+    if (needed := comparison.bytes()) > _core.memory_bytes():
         return [
             f"comparing it with PyTorch takes about {needed / 1e9:.0f} GB, for the weights that are not only "
             "looked up by row: load it on a machine that has as much"
