@@ -108,6 +108,32 @@ def test_without_a_seed_rows_come_in_order_and_a_remainder_can_be_dropped(sessio
     assert epoch(data, step)["row"].tolist() == list(range(ROWS // 64 * 64))
 
 
+@pytest.mark.parametrize("transfer_dtype", ["float32", "bfloat16"])
+def test_balance_deals_the_same_batches_by_length(session, folder, transfer_dtype):
+    random = np.random.default_rng(0)
+    lengths = random.integers(4, size=250) * np.where(np.arange(250) < 63, 10, 1)
+    bags = [[row] * length for row, length in enumerate(lengths)]
+    columns = {"row": np.arange(250), "x": random.random(250, np.float32), "bag": bags}
+    pq.write_table(pa.table(columns), folder / "0.parquet")
+    kinds = {"row": "int64", "x": "float32", "bag": sw.data.bag("int64")}
+
+    def batches(name, **options):
+        data = sw.data.parquet(sw.Graph(), name, folder, kinds, 64, seed=1, **options)
+
+        def tower():
+            batch = data.batch()
+            return batch["row"], batch["x"], *batch["bag"], batch["bag"].lengths.sum()
+
+        step = session.compile(sw.replicate(tower, 4, transfer_dtype=transfer_dtype)())
+        return [step.run().value for _ in range(data.steps)]
+
+    for plain, dealt in zip(batches("plain"), batches("dealt", balance="bag"), strict=True):
+        assert all(map(np.array_equal, plain[:4], dealt[:4]))
+        assert dealt[4].max() <= dealt[4].mean() + lengths.max() < plain[4].max()
+    with pytest.raises(sw.GraphError, match=r"balance names one of .*\['bag'\], not 'row'"):
+        batches("wrong", balance="row")
+
+
 def test_a_large_row_group_is_read_a_few_pages_at_a_time(session, folder):
     values = np.random.default_rng(0).integers(2**62, size=(300_000, 2))
     lists = pa.FixedSizeListArray.from_arrays(values.ravel(), 2)

@@ -77,6 +77,15 @@ def replicate(
     return replicated
 
 
+def rebalance(shares: dict[str, Any], by: str) -> dict[str, Any]:
+    """Deals the replicas' examples among them again, by the lengths of the ragged one that has this name."""
+    n = _required("balance")
+    with setting(current, None), setting(transfers.current, None):
+        whole = _map(join, shares)
+        dealt: dict[str, Any] = _split(_splitter(n, whole[by].lengths), whole)
+    return dealt
+
+
 def _splitter(n: int, balance: Like | None) -> Callable[[Tensor], Tensor]:
     """What divides a tensor that has a row for each example."""
     evenly = encode({"Split": {"replicas": n}})

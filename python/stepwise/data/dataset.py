@@ -54,6 +54,7 @@ class Options(NamedTuple):
     compare_times: bool
     compare_data: bool
     files_expire: bool = False
+    balance: str | None = None
 
 
 def _label_of(name: str) -> str:
@@ -429,10 +430,12 @@ class Dataset:
             self._taken = pure("identity", position)
         lane = self._graph.constant(0, "int64") if self._lanes is None else replicas.replica_index()
         outputs = iter(emit_all(spec("read_batch", dataset=dataset), [self._taken, lane, *chosen]))
-        return {
+        batch: dict[str, Tensor | Bag] = {
             name: Bag(next(outputs), next(outputs)) if kind.length == "any" else next(outputs)
             for name, kind in self.columns.items()
         }
+        balance = self._options.balance
+        return batch if balance is None or lanes == 1 else replicas.rebalance(batch, balance)
 
     def _index(self) -> Tensor:
         """Which batch a step reads. One that is fed this neither reads nor moves the position."""

@@ -27,6 +27,7 @@ def parquet(
     drop_remainder: bool = False,
     window: int = 32_768,
     order: Literal["time"] | None = None,
+    balance: str | None = None,
     only_new: bool = False,
     files_expire: bool = False,
     compare_times: bool = True,
@@ -52,6 +53,8 @@ def parquet(
             It holds two or three such windows.
         order: With `"time"` the replicas go through the files together, in order of name, with `day=9`
             before `day=10`. A seed then shuffles only inside each window.
+        balance: The name of a `bag` column. Each batch is then dealt among the replicas by that column's
+            lengths, as `sw.replicate` does with `balance`. The batches stay the same; shares differ in size.
         only_new: Reads only the files that the workspace has not finished under this `name`.
         files_expire: Says that old files are deleted or left out, and never merged into others. Otherwise,
             when a known file has gone, new ones are searched for its rows; and `only_new` refuses them.
@@ -77,8 +80,14 @@ def parquet(
         order == "time",
     )
     epochs = None if epochs is None else as_int(epochs, operation, "epochs", range(1, 2**32))
-    options = Options(epochs, bool(only_new), bool(compare_times), bool(compare_data), bool(files_expire))
+    flags = bool(only_new), bool(compare_times), bool(compare_data), bool(files_expire)
+    options = Options(epochs, *flags, balance)
     wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}
+    bags = [key for key, kind in wanted.items() if kind.length == "any"]
+    if balance is not None and not (isinstance(balance, str) and balance in bags):
+        raise graph_error(
+            operation, f"balance names one of its `sw.data.bag` columns, {bags}, not {balance!r}"
+        )
     try:
         found = survey.take(location, wanted, sequence.is_by_time, bool(plain_files))
         for other in (data for data in graph._datasets if data.name != name):
