@@ -15,7 +15,6 @@ use stepwise_tensor::account::Reservation;
 
 use crate::column::ROWS_AT_ONCE;
 use crate::differences::Differences;
-use crate::page_map::Rows;
 use crate::thrift::{Input, corrupt, little_endian};
 
 /// What a decoded value's two levels take.
@@ -34,6 +33,13 @@ pub(crate) struct Decoded {
     copies: HeaviestRun,
     dictionary_bytes: usize,
     memory: Reservation,
+}
+
+/// The rows that begin in a page.
+#[derive(Clone, Copy)]
+pub(crate) struct Rows {
+    pub begun: u64,
+    pub begins_with_row: bool,
 }
 
 /// The most that any [`ROWS_AT_ONCE`] consecutive rows weigh, or a little more.

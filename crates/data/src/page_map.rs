@@ -12,9 +12,10 @@ use parquet::file::page_index::offset_index::PageLocation;
 use stepwise_tensor::account::Reservation;
 
 use crate::ahead::ROUND_BYTES;
-use crate::decoded::too_large;
-use crate::pages::HEADER_BYTES;
+use crate::decoded::{Rows, too_large};
 
+/// How much of a large chunk is read at first when a page's header is wanted.
+pub(crate) const HEADER_BYTES: u64 = 8 << 10;
 /// What a Parquet page is taken to have, until one has been seen. It is most writers' limit.
 const PAGE_BYTES: u64 = 1 << 20;
 
@@ -43,13 +44,6 @@ struct Mark {
     rows_before: u64,
     /// A page of lists may begin with the rest of a row, which only its levels show.
     begins_with_row: Option<bool>,
-}
-
-/// The rows that begin in a page.
-#[derive(Clone, Copy)]
-pub(crate) struct Rows {
-    pub begun: u64,
-    pub begins_with_row: bool,
 }
 
 /// A page that has been read or skipped.

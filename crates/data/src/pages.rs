@@ -16,15 +16,12 @@ use stepwise_tensor::account::Reservation;
 
 use crate::ahead::charged;
 use crate::codec::Codec;
-use crate::decoded::{Decoded, too_large};
+use crate::decoded::{Decoded, Rows, too_large};
 use crate::differences::Differences;
 use crate::footer::Chunk;
 use crate::object::Object;
-use crate::page_map::{PageMap, Passed, Rows, Start};
+use crate::page_map::{HEADER_BYTES, PageMap, Passed, Start};
 use crate::thrift::{Input, Wire, corrupt};
-
-/// How much of a large chunk is read at first when a page's header is wanted.
-pub(crate) const HEADER_BYTES: u64 = 8 << 10;
 
 /// The pages of one chunk, less those that have no values. Such pages are legal, and pyarrow writes them. The decoder would take
 /// the first for the end of the column.

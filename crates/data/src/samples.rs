@@ -20,6 +20,8 @@ use crate::{Result, Roots, pieces};
 
 /// The most witnesses in a data file's sample.
 const WITNESSES: usize = 32;
+/// How many columns of a data file's first rows the client reads at once, to sample them.
+const COLUMNS_AT_ONCE: usize = 8;
 /// A data file's witnesses are chosen among this many of its first rows.
 const CANDIDATE_ROWS: u64 = 4096;
 /// The most rows of a data file that are searched for witnesses at once.
@@ -63,8 +65,8 @@ fn unless_undecodable<T: Default>(outcome: Result<T>) -> Result<T> {
 fn rarest_rows(file: &ParquetFile, columns: &[Column]) -> Result<Vec<u64>> {
     // Each row's hash, after the sum of the logarithms of how many rows have each of its values.
     let mut rows = vec![(0.0, 0); file.rows.min(CANDIDATE_ROWS) as usize];
-    for (at, column) in columns.iter().enumerate() {
-        let values = hash_values(file, column, 0..rows.len() as u64)?;
+    let hashes = columns.chunks(COLUMNS_AT_ONCE).map(|some| hash_columns(file, some, 0..rows.len() as u64));
+    for (at, values) in hashes.collect::<Result<Vec<_>>>()?.into_iter().flatten().enumerate() {
         let mut counts = HashMap::<u64, f64>::new();
         values.iter().for_each(|&value| *counts.entry(value).or_default() += 1.0);
         for (row, value) in rows.iter_mut().zip(values) {
@@ -95,15 +97,23 @@ fn whole_run(hashes: &[u64]) -> u64 {
     (hashes.len() as u64) << 48 | top(hash, 48)
 }
 
+/// For each column, the hash of each row's value.
+fn hash_columns(file: &ParquetFile, columns: &[Column], rows: Range<u64>) -> Result<Vec<Vec<u64>>> {
+    let (mut values, count) =
+        (Vec::from_iter(columns.iter().map(|_| Values::default())), rows.end - rows.start);
+    pieces::read(&[(file, rows)], columns, &mut values)?;
+    let hashes = |(column, values): (_, Values)| {
+        (0..count as usize).map(|row| XxHash3_64::oneshot(values.row(column, row))).collect()
+    };
+    Ok(columns.iter().zip(values).map(hashes).collect())
+}
+
 fn hash_values(file: &ParquetFile, column: &Column, rows: Range<u64>) -> Result<Vec<u64>> {
-    let (mut values, count) = ([Values::default()], rows.end - rows.start);
-    match pieces::read(&[(file, rows.clone())], std::slice::from_ref(column), &mut values) {
-        Ok(()) => {
-            Ok((0..count as usize).map(|row| XxHash3_64::oneshot(values[0].row(column, row))).collect())
-        }
+    let count = rows.end - rows.start;
+    match hash_columns(file, std::slice::from_ref(column), rows.clone()) {
+        Ok(mut hashes) => Ok(hashes.remove(0)),
         // So many long rows may only be too large to decode at once.
         Err(error) if !error.is_transient() && count > CANDIDATE_ROWS => {
-            drop(values);
             let middle = rows.start + count / 2;
             Ok([hash_values(file, column, rows.start..middle)?, hash_values(file, column, middle..rows.end)?]
                 .concat())
