@@ -1,0 +1,53 @@
+# Overlap in a step of `dlrm`
+
+**Problem.** On 60 machines with links of 1 Gbit/s, a step of `dlrm` takes 2.9 s on calm hosts and 4.5 on busy ones, where its bytes need 1.23. [Its phases take turns](where-the-time-goes.md#dlrm-on-links-of-1-gbits).
+
+## The best schedule, by hand
+
+A compute machine sends 19 MB of gradients to the tables (0.15 s), 63 MB of dense gradients to their owners (0.5 s), and as an owner 63 MB of weights (0.5 s). It receives as much.
+A busy parameter machine has two tables' sums, each 52 MB each way (0.42 s), and takes about 0.2 s to update one and pool it again. On calm hosts a machine's towers take 0.4 s: a third each for the forward pass, the inputs' gradients and the weights'.
+
+| Seconds | A compute machine's cores | Its link, out | A parameter machine's link, in | Out |
+|---|---|---|---|---|
+| 0 to 0.27 | Forward, and the inputs' gradients | Later steps' ids | | |
+| 0.27 to 0.69 | The weights' gradients, first layer first | Table A's gradients, and dense ones in the gaps | Table A | |
+| 0.69 to 1.11 | Owners update | Table B's, the last dense ones, and the first weights | Table B | Table A's sums, from 0.89 |
+| 1.11 to 1.42 | | The other weights, first layer first | Ids | Table A's, until 1.31 |
+| 1.42 to 1.73 | The layers before the tables | | | Table B's, from 1.31 |
+
+**So the best plain schedule takes 1.73 s, which is 35 steps a minute, and the tables set it.** The dense weights are back after 1.42. A table cannot be pooled until its last gradient has come, so only *different* tables can use the two directions at once.
+With both tables arriving side by side it is 0.27 + 0.84 + 0.2 + 0.84, or 2.15 s.
+
+Two things could go below 1.73. Four smaller parts on each parameter machine would make it 1.42, but each part adds a sum for every example. And machines could be staggered, so that those whose sums come first begin first. That brings the tables'
+loop to 1.32, but lengthens the dense one by as much, since the last machine's gradients must reach the first. About 1.5 lies between the two.
+
+**With one late machine** the others' bytes are through before it ends, and what is left is its own link: 0.15 s until the tables have all, 0.65 until the owners have, and 1.15 until its own weights are out. It should not be an owner.
+
+## The trace, held to that
+
+One step of the real run, on busy hosts. Times are seconds after the last machine made the tables' gradients, 0.2 s before its towers ended.
+
+| | Should | Did | Why not |
+|---|--:|--:|---|
+| The large tables have its gradients | 0.15 | 0.93 | They were sent first, but its 59 sockets share the cable evenly, and each had taken all that it was given |
+| The small tables' owners have its 14 KB | 0.2 | 1.59 | They were made last, and sat in a socket behind 2 MB |
+| Owners have its dense gradients | 0.65 | 1.59 | 35 MB of the *next* step's weights went into the sockets ahead of them |
+| The last weights have come | 1.15 | 1.71 | The same |
+| The last sums of the large tables have come | 0.8 | 1.54 | The first row |
+| The small tables' rows have come | 0.3 | 2.17 | The second row, and then two more hops behind other traffic, of 0.18 and 0.34 s |
+| The first cross layer begins | 0.9 | 2.18 | It needs every table |
+
+**Everything was sent in time, and nothing arrived in order.** Our queues never held anything: each link carries 1 to 2 MB a phase, and a socket takes 4.
+
+The planner's order has two faults of its own. Urgency is the longest path to the end of *this* step, so it does not know that the small tables and the first layers are needed first in the next: the largest and last layer's gradient is made first.
+And a machine's eight towers all run at once on its four cores, so none ends early.
+
+## The first step
+
+Three runs on the same machines, one after another, took 29.6, 23.9 and 16.9 s from an empty workspace to the first result.
+
+| Seconds | First run | Second | Third |
+|---|--:|--:|--:|
+| Building the graph and compiling it | 12.0 | 10.2 | 7.0 |
+| The first step's wait for shards | 8.0 | 5.3 | 1.8 |
+| The step itself, where later ones took 4.5 | 9.6 | 8.3 | 7.9 |
