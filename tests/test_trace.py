@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import time
 
 import numpy as np
 import pytest
@@ -31,3 +32,17 @@ def test_a_trace_follows_the_critical_path_across_machines(tmp_path):
     assert all(a["ts"] + a["dur"] <= b["ts"] + 0.01 for a, b in itertools.pairwise(path))
     assert f"critical path of step {steps[1]}" in str(trace)
     assert "test_trace.py" in str(trace)
+    for phase in ("ids are routed", "values from shards have come", "replicas end", "shards have written"):
+        assert phase in str(trace)
+
+
+def test_a_function_of_the_users_is_traced_as_work():
+    g = sw.Graph()
+    x = g.input("x", (2,), "float32")
+    y = sw.op(lambda x: time.sleep(0.05) or x, x, like=x)
+    with sw.local(1, 1) as cluster, cluster.session("traced") as session:
+        step = session.compile(fetch=y)
+        coming = session.trace(1)
+        step.run({"x": np.ones(2, np.float32)})
+        events = json.loads(coming.result().perfetto)["traceEvents"]
+    assert max(event["dur"] for event in events if event["ph"] == "X" and event["pid"]) >= 50_000

@@ -33,9 +33,11 @@ impl Role {
         match action {
             Action::Compute(Pure::ReadBatch(_)) | Action::ReadUpload(_) => Self::Data,
             Action::Compute(_) | Action::Part(..) | Action::InSlices(_) => Self::Operation,
-            Action::Route(_) | Action::RouteToOwners(_) | Action::Reroute(..) | Action::Classify { .. } => {
-                Self::Routing
-            }
+            Action::Route(_)
+            | Action::RouteToOwners(_)
+            | Action::Reroute(..)
+            | Action::Classify { .. }
+            | Action::Unmarked => Self::Routing,
             Action::Write(..) => Self::Write,
             Action::Keep(_) => Self::Keep,
             Action::Recall { .. } => Self::Recall,

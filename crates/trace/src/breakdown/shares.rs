@@ -118,7 +118,10 @@ impl Account<'_> {
                         self.transits.insert(id, flow.trace.span(id).start - left);
                     }
                     let left = left.clamp(since, start);
-                    self.charge(left..start, self.use_of_gap(id, false));
+                    let is_queue = flow.unit(id) != self.unit && flow.far_sender(id).is_none();
+                    let queued = if is_queue { flow.busy[id.0].within(&(left..start)) } else { 0 };
+                    self.charge(left..left + queued, (Kind::Waiting, "other work elsewhere"));
+                    self.charge(left + queued..start, self.use_of_gap(id, false));
                     (id, time) = (before, left);
                 }
                 Awaited::Launch(at) => {
@@ -160,7 +163,7 @@ impl Account<'_> {
             None if flow.trace.role(id) == Role::Data => (Kind::Waiting, "data being read elsewhere"),
             None if follows_launch => (Kind::Waiting, "a core, or a step before the trace"),
             None if is_own => (Kind::Waiting, "a core, or a process to wake"),
-            None => (Kind::Waiting, "queues and cores elsewhere"),
+            None => (Kind::Waiting, "cores and wake-ups elsewhere"),
         }
     }
 

@@ -34,6 +34,7 @@ struct Recording {
     fillers: rustc_hash::FxHashMap<(StepKey, Slot), u32>,
     writers: BTreeMap<ShardVersion, u32>,
     keepers: BTreeMap<(StepKey, Register), u32>,
+    asked: BTreeMap<(StepKey, u32), (usize, i64)>,
 }
 
 /// An instruction that has just run.
@@ -64,6 +65,17 @@ impl Recorder {
     #[cold]
     pub(super) fn note_launch(&mut self, trace: TraceId, key: StepKey, now: i64) {
         self.with_room(trace).into_iter().for_each(|recording| recording.launches.push((key.ticket.0, now)));
+    }
+
+    /// Notes that an instruction has been handed to whoever runs the executor, given the bytes of its inputs and the time.
+    #[cold]
+    pub(super) fn note_asked(
+        &mut self,
+        key: StepKey,
+        index: u32,
+        (trace, bytes, start): (TraceId, usize, i64),
+    ) {
+        self.with_room(trace).into_iter().for_each(|it| _ = it.asked.insert((key, index), (bytes, start)));
     }
 
     /// Notes which rows of a shard an instruction is about to read or write.
@@ -148,6 +160,9 @@ impl Recording {
             self.labels.push(kind);
             self.labels.len() - 1
         });
+        // A stage is work, while a read of files is only waited for.
+        let (bytes, start) =
+            self.asked.remove(&(key, index)).filter(|_| kind.1 != Role::Data).unwrap_or((bytes, start));
         let (position, label, bytes) = (self.spans.len() as u32, label as u32, bytes as u64);
         self.spans.push(Span { step: key.ticket.0, node: *node, label, start, end, bytes, cause, sent });
         self.fillers.extend(outputs.iter().map(|&slot| ((key, slot), position)));

@@ -194,7 +194,9 @@ impl Turn<'_> {
                     traced,
                     turns_given: 0,
                 }),
-                Started::Asked => {}
+                Started::Asked => {
+                    traced.into_iter().for_each(|it| self.recorder.note_asked(self.run.key, index, it))
+                }
             }
         }
         Ok(Stop::NothingIsReady)
