@@ -51,3 +51,13 @@ Three runs on the same machines, one after another, took 29.6, 23.9 and 16.9 s f
 | Building the graph and compiling it | 12.0 | 10.2 | 7.0 |
 | The first step's wait for shards | 8.0 | 5.3 | 1.8 |
 | The step itself, where later ones took 4.5 | 9.6 | 8.3 | 7.9 |
+
+**The target of 8 s is missed, and nothing was changed for it.** No one part of ours dominates.
+
+- **Filling 97 GiB of tables is the host's time, and not ours.** It begins once the step is planned. On a virtual machine of the same kind, one core took 6 s to make 2 GB of rows that were new to its host: 91% in the kernel's clearing of pages, and 0.4 s in our code.
+  A parameter machine has 2.4 GB a core. On memory that had been used before, the same took 1 s, which fits each run being quicker than the last. We had guessed the random numbers.
+- **Planning takes 2.5 core-seconds** at full size, with no function over 6%, and building the graph 0.3. The masters had two cores, on hosts that stole much of their time. We did not find where the rest of the first row went.
+- **The step itself** has no ids routed ahead, reads its windows, and takes every weight from the shards.
+
+So 8 s needs a first step that does not wait for rows that it will not touch: a shard that makes unwritten rows when they are read, keeps written ones aside, and fills itself in the background. Rows are scattered, so making a page at its first use would not do.
+Touching an agent's memory while it is idle would only move the time, and take memory that no job has asked for.
