@@ -237,6 +237,34 @@ def test_the_process_is_held_to_its_tasks_memory(cluster):
         assert session.read(total) == 1
 
 
+def test_an_idle_process_gives_its_memory_up_to_another_workspaces():
+    def hold(x, mebibytes):
+        sys.held = np.ones(mebibytes << 20, "uint8")
+        time.sleep(0.3)
+        return x + 1
+
+    with sw.local(1, 1, compute_memory="512MiB") as cluster:
+        for name in "ab":
+            step, total = counting(session := cluster.session(name), hold)
+            step.run({"x": [0], "how": 300})
+            assert session.read(total) == 1
+        with (g := sw.Graph()).place(kind="compute"):
+            large = sw.zeros(75 << 20) + g.input("x", ())
+        assert cluster.session("c").compile(large.max()).run({"x": 2}).value == 2
+
+
+def test_a_fork_that_returns_cannot_answer_for_the_process(session):
+    def forking(x, _):
+        if pid := os.fork():
+            os.waitpid(pid, 0)
+        return x + (1 if pid else 100)
+
+    step, total = counting(session, forking)
+    for _ in range(3):
+        step.run({"x": [0], "how": 0})
+    assert session.read(total) == 3
+
+
 def hanging(session, folder):
     """As `counting`, with a step in flight that never returns, and the process that it is in."""
 
@@ -366,6 +394,13 @@ def test_a_program_that_is_run_again_does_the_same_work_unless_its_code_has_chan
     assert "KeyConflict" in run("argument", factor=4) and "KeyConflict" in run("helper", operator="+")
 
 
+def test_the_same_code_in_another_file_is_loaded_by_itself(session):
+    x = sw.Graph().constant(0)
+    for file in "a.py", "longer.py":
+        function = eval("lambda _: len(globals()['__file__'])", {"__file__": file})
+        assert session.compile(sw.op(function, x, like=x)).run().value == len(file)
+
+
 def test_what_cannot_work_is_refused_when_the_graph_is_built():
     x = sw.Graph().input("x", (None,))
     with pytest.raises(sw.GraphError, match="negative has no gradient for that input"):
@@ -414,3 +449,16 @@ def test_a_loop_trains_it_and_an_evaluation_seeds_it_by_the_batch_and_changes_no
 
     with cluster.session("night") as session:
         np.testing.assert_equal(night(session), night(sw.serial()))
+
+
+def test_a_step_that_only_scores_may_run_beside_a_loop_and_changes_none_of_its_draws(session):
+    def night(session, scores):
+        w = sw.Graph().variable("w", (), "float64")
+        loss = sw.square(sw.op(lambda it: it + np.random.random(), w, like=w, gradient=lambda dy, _: dy))
+        score, train = session.compile(loss), session.compile(loss, sw.optim.SGD(0.1).minimize(loss))
+        sw.fit(train, [{}] * 20, progress=False, on_result=lambda *_: scores and score.run())
+        assert score.run().value != score.run().value
+        assert score.run(key="again").value == score.run(key="again").value
+        return session.read(w)
+
+    assert night(session, True) == night(sw.serial(), False)

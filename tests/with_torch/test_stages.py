@@ -1,13 +1,14 @@
 """Modules that PyTorch itself runs on the workers train to the weights that it gives them in one process."""
 
 import copy
-import os
+import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 import torch.nn.functional as F
-import torchrec
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
@@ -53,6 +54,8 @@ def attend(x):
 
 
 def padded(_, h, lengths):
+    import fbgemm_gpu  # noqa: F401
+
     offsets = torch.ops.fbgemm.asynchronous_complete_cumsum(lengths)
     dense = torch.ops.fbgemm.jagged_to_padded_dense(h, [offsets], [int(lengths.max())])
     return torch.ops.fbgemm.dense_to_jagged(F.silu(dense @ dense.mT) @ dense, [offsets], len(h))[0]
@@ -63,6 +66,11 @@ def nested(_, h, lengths):
     return F.gelu(histories).values()
 
 
+def rotated(_, h, lengths):
+    turn = torch.polar(torch.ones(len(h), 1), torch.arange(len(h)).float()[:, None])
+    return torch.view_as_real(torch.view_as_complex(h.view(len(h), -1, 2)) * turn).flatten(1)
+
+
 def in_half_precision(module, h, _):
     with torch.autocast("cpu", torch.bfloat16):
         return module.inner(h).float()
@@ -70,11 +78,12 @@ def in_half_precision(module, h, _):
 
 MIDDLES = {
     "autograd function": lambda _, h, lengths: Reverse.apply(h),
-    "custom operation": lambda _, h, lengths: squash(h),
+    "custom operation": lambda module, h, _: squash(module.squash(h)),
     "branch on values": lambda _, h, lengths: h.sin() if h[0, 0].item() > 0 else h.cos(),
     "loop over histories": lambda _, h, lengths: torch.cat([attend(it) for it in h.split(lengths.tolist())]),
     "padded attention": padded,
     "nested tensors": nested,
+    "complex numbers": rotated,
     "checkpoint": lambda module, h, _: checkpoint(module.inner, h, use_reentrant=False),
     "reentrant checkpoint": lambda module, h, _: checkpoint(module.inner, h, use_reentrant=True),
     "autocast": in_half_precision,
@@ -91,6 +100,7 @@ class Tower(nn.Module):
         self.inner = nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.Tanh())
         self.listed, self.constant = [self.inner[0].weight], torch.arange(WIDTH) / 10
         self.compiled = torch.compile(self.inner, backend="aot_eager")
+        self.squash = squash
         self.below.bias.requires_grad_(False)
 
     def forward(self, rows, lengths):
@@ -107,7 +117,7 @@ def batches(count=6):
 TABLE = np.random.default_rng(1).normal(size=(ROWS, WIDTH)).astype("float32")
 
 
-def train(session, module, device="cpu", replicas=2, in_flight=True):
+def train(session, module, device="cpu", replicas=2):
     g = sw.Graph()
     table = g.variable("table", TABLE.shape, init=TABLE, shards=2)
     stage = sw.torch.stage(module, (torch.ones(5, WIDTH), torch.tensor([2, 3])), g, device)
@@ -144,15 +154,16 @@ def test_it_trains_to_pytorchs_weights_and_to_the_bits_of_a_serial_run(sessions,
 
 
 @pytest.mark.skipif(not torch.cuda.is_available(), reason="it needs a GPU")
+@pytest.mark.parametrize("where", ["serial", "cluster"])
 @pytest.mark.parametrize("name", ["autograd function", "loop over histories", "checkpoint"])
-def test_so_it_does_on_a_gpu(sessions, name):
+def test_so_it_does_on_a_gpu(where, name):
     def middle(module, h, lengths):
-        assert h.is_cuda or os.getpid() == client
+        assert h.is_cuda
         return MIDDLES[name](module, h, lengths)
 
-    client = os.getpid()
-    trained = train(sessions[0], Tower(middle), "cuda")
-    torch.testing.assert_close(trained, train_in_pytorch(Tower(middle)), rtol=1e-4, atol=1e-5)
+    with sw.serial() if where == "serial" else sw.local(1, 1).session() as session:
+        trained = train(session, Tower(middle), "cuda")
+    torch.testing.assert_close(trained, train_in_pytorch(Tower(MIDDLES[name])), rtol=1e-4, atol=1e-5)
 
 
 def test_buffers_are_updated_with_the_weights_and_only_in_training(sessions):
@@ -205,6 +216,8 @@ def test_a_step_may_call_it_twice_and_take_two_gradients_of_one_call(sessions):
 
 
 def test_it_takes_torchrecs_jagged_tensors_and_labels_that_can_have_no_gradient(sessions):
+    import torchrec
+
     class Ranker(nn.Module):
         def __init__(self):
             super().__init__()
@@ -249,3 +262,46 @@ def test_what_would_be_lost_in_silence_is_refused(sessions):
     ):
         with pytest.raises(sw.GraphError, match=reason):
             run(module, torch.ones(2, 4))
+
+
+def test_checkpointed_layers_fit_in_a_task_that_the_plain_ones_do_not():
+    class Blocks(nn.Module):
+        def __init__(self, recomputes):
+            super().__init__()
+            self.layers, self.recomputes = nn.ModuleList(nn.Linear(8, 8) for _ in range(12)), recomputes
+
+        def forward(self, x):
+            def block(x, layer):
+                return x + F.silu(layer(x) @ x.T) @ x / len(x)
+
+            for layer in self.layers:
+                x = checkpoint(block, x, layer, use_reentrant=False) if self.recomputes else block(x, layer)
+            return x.square().mean()
+
+    def step(recomputes):
+        stage = sw.torch.stage(Blocks(recomputes), torch.ones(4, 8), g := sw.Graph())
+        loss = stage(g.constant(np.full((4096, 8), 0.01, "float32")))
+        return session.compile(loss, sw.optim.SGD().minimize(loss)).run().value
+
+    with sw.local(1, 1, compute_memory="1GiB") as cluster, cluster.session() as session:
+        assert np.isfinite(step(True))
+        with pytest.raises(sw.StepFailed, match=r"its Python process.*memory"):
+            step(False)
+
+
+MEANINGS = """
+import torch, stepwise as sw, test_stages as it
+from stepwise.torch import _stage
+add = _stage.add_stage
+_stage.add_stage = lambda graph, name, code, *rest: print(code.digest) or add(graph, name, code, *rest)
+torch.manual_seed = lambda _: None
+for middle in it.MIDDLES.values():
+    example = torch.randn(5, it.WIDTH), torch.tensor([2, 3])
+    sw.torch.stage(it.Tower(middle), example, sw.Graph())(*example)
+"""
+
+
+def test_a_program_that_is_run_again_makes_the_same_stages_whatever_their_first_weights():
+    command, folder = [sys.executable, "-c", MEANINGS], Path(__file__).parent
+    first, again = (subprocess.check_output(command, cwd=folder, text=True).split() for _ in range(2))
+    assert first == again and len(set(first)) == len(MIDDLES)

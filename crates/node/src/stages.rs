@@ -21,7 +21,7 @@ use stepwise_worker::{BatchId, StageRequest, Task};
 
 use super::{AgentConfig, WorkerError};
 
-/// A task waits this long for a stage's answer, if its last was as quick. To sleep and be woken by another thread takes half as long.
+/// A task waits this long for a stage's answer, if its last was as quick. To be woken by another thread would take longer.
 const QUICK_CALL: Duration = Duration::from_micros(150);
 /// How often a task measures a Python process that is at work.
 const STAGE_WATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -125,6 +125,14 @@ impl Stages {
         }
     }
 
+    /// Ends the idle processes but for so many, the last to be used, and says whether there were any. Their memory may be in a step's way.
+    pub(super) fn end_idle_beyond(&mut self, kept: usize) -> bool {
+        let held = self.workspaces.values_mut().map(|it| &mut it.process);
+        let mut idle = Vec::from_iter(held.filter_map(|held| held.as_mut()?.is_idle().then_some(held)));
+        idle.sort_by_key(|held| held.as_ref().map(|it| std::cmp::Reverse(it.wanted)));
+        idle.into_iter().skip(kept).filter_map(Option::take).count() > 0
+    }
+
     /// How long the task may sleep.
     pub(super) fn delay(&self) -> Option<Duration> {
         let processes = self.workspaces.values().filter_map(|it| it.process.as_ref());
@@ -186,15 +194,19 @@ impl Stages {
     }
 
     /// Ends a process's call, if it has been answered within this time or cannot be.
-    fn collect(&self, held: &mut Option<Process>, task: &mut Task, patience: Duration) {
+    fn collect(&mut self, held: &mut Option<Process>, task: &mut Task, patience: Duration) {
         let Some((process, id)) =
             held.as_mut().and_then(|it| it.call.as_ref().map(|call| call.id).map(|id| (it, id)))
         else {
             return;
         };
         let charging = task.charging_reader_of(id);
-        let mut is_answered = process.runner.has_news(patience);
-        let health = process.check(charging.is_some()).map(|has_ended| is_answered |= has_ended);
+        let mut is_answered = process.is_answered_within(patience);
+        let mut health = process.check(charging.is_some());
+        if matches!(health, Err(Failure::Own(_))) && self.end_idle_beyond(0) {
+            health = Ok(false);
+        }
+        let health = health.map(|has_ended| is_answered |= has_ended);
         if health.is_ok() && !is_answered {
             return;
         }
@@ -227,11 +239,8 @@ impl Stages {
             let refusal = "this machine runs no user's code. That takes an agent with --python, on a cluster of one user";
             return Err(TensorError::Invalid(refusal.into()).into());
         };
-        let others = self.workspaces.values_mut().map(|it| &mut it.process);
-        let mut idle = Vec::from_iter(others.filter_map(|held| held.as_mut()?.is_idle().then_some(held)));
-        idle.sort_by_key(|held| held.as_ref().map(|it| std::cmp::Reverse(it.wanted)));
-        idle.into_iter().skip(MOST_IDLE_STAGE_PROCESSES).for_each(|held| *held = None);
         let runner = Runner::start(python)?;
+        self.end_idle_beyond(MOST_IDLE_STAGE_PROCESSES);
         // If this fails, it is merely slower.
         let _ = sched_setaffinity(Some(runner.id()), &self.cores);
         let watch = self.watch.take().map_or_else(|| start_watch(self.waker.clone()), Ok)?;
@@ -243,6 +252,18 @@ impl Stages {
 }
 
 impl Process {
+    /// It does not sleep, since to wake an idle core takes as long as a quick call.
+    fn is_answered_within(&self, patience: Duration) -> bool {
+        let began = Instant::now();
+        while !self.runner.has_news(Duration::ZERO) {
+            if began.elapsed() >= patience {
+                return false;
+            }
+            std::thread::yield_now();
+        }
+        true
+    }
+
     fn is_idle(&mut self) -> bool {
         self.call.is_none() && !self.runner.has_tapes()
     }

@@ -379,6 +379,9 @@ impl TaskProcess {
                     let borrowed = || self.helpers.as_ref().map_or(Duration::ZERO, |it| it.take_worked());
                     self.timesheet.note_step(self.segment.heartbeat(self.setup.region), borrowed, now);
                 }
+                if matches!(&message, FromTask::Failed(_, failure) if failure.shortage.is_some()) {
+                    self.stages.end_idle_beyond(0);
+                }
                 self.channel.queue(message);
             }
             TaskOutput::Bulk(transfer) => self.bulk.push(*transfer),

@@ -17,6 +17,8 @@ use crate::{Fault, Usage};
 
 /// A stage's process keeps so many pieces of code loaded, and then begins again with none.
 const MOST_LOADED: usize = 256;
+/// A stage's code begins with a hash of itself, of this length.
+const HASH_BYTES: usize = 64;
 
 #[derive(Serialize)]
 struct Request<'a> {
@@ -92,11 +94,13 @@ impl Runner {
         let number = stepwise_tensor::kernels::integer_scalar(seed_or_tape)?;
         self.calls += 1;
         let call = match &stage.pass {
-            Pass::Forward { code, digest, differentiable } => {
+            Pass::Forward { code, differentiable, .. } => {
+                // The operation's own digest is the same for code in other files, which may behave otherwise.
+                let digest = &code[..code.floor_char_boundary(HASH_BYTES)];
                 let is_new = !self.loaded.contains(digest);
                 let unload = is_new && self.loaded.len() >= MOST_LOADED;
                 self.loaded.retain(|_| !unload);
-                pending.digest = is_new.then(|| digest.clone());
+                pending.digest = is_new.then(|| digest.into());
                 pending.tape = stage.gives_tape().then(|| Tensor::scalar(self.calls));
                 let (code, tape) = (is_new.then_some(&**code), self.calls);
                 Call::Forward { digest, code, unload, seed: number, differentiable, tape }

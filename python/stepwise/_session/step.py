@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import time
 import weakref
+import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -21,6 +23,7 @@ from stepwise._session import budgets, claims, evaluations, kinds, running, sour
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result, StepKind, Terms
+from stepwise._stages.calls import step_numbers
 from stepwise.data import origins
 from stepwise.errors import (
     Error,
@@ -75,7 +78,11 @@ def _row_state(built: BuiltStep) -> set[str]:
 class Variant:
     """A step pruned for one set of fed tensors, and the session's handle on it."""
 
-    def __init__(self, session: Session, built: BuiltStep, placer: str) -> None:
+    def __init__(
+        self, session: Session, built: BuiltStep, placer: str, numbers: Sequence[Tensor] = ()
+    ) -> None:
+        self.numbers = numbers
+        """What it is fed to seed its stages, if it does not train."""
         self.built = built
         # Any assignment to a metric but its reset may keep some of its counts.
         kept = {*built.native.read_variables(), *(built.graph._tallies if built.graph else ())}
@@ -152,7 +159,7 @@ class CompiledStep:
         self._fed = (feed,) if isinstance(feed, (Tensor, str)) else tuple(feed)
         self._plain = self._compile(self._fed)
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
-        self._row_state_seen = 0
+        self._row_state_seen, self._unkeyed = 0, itertools.count()
         self._kind = self._kind_of_key()
         self._evaluates = self._kind.startswith(evaluations.EVALUATION)
         self._declared: StepKind = "Other"
@@ -180,7 +187,7 @@ class CompiledStep:
 
     def _run(self, feeds: Feeds | None, given: str | None, timeout: float | None) -> Result:
         key = self._key(given)
-        work = self._prepare_for(feeds, given)
+        work = self._prepare_for(feeds, given, key)
         if timeout is not None:
             result = wait_or_cancel(self._submit(work, key), timeout)
         else:
@@ -202,7 +209,7 @@ class CompiledStep:
         """
         given, key = key, self._key(key)
         try:
-            return self._submit(self._prepare_for(feeds, given), key)
+            return self._submit(self._prepare_for(feeds, given, key), key)
         except Error as error:
             return self.session._refuse(key, error)
 
@@ -367,26 +374,33 @@ class CompiledStep:
         return self._plain.explanation
 
     def _compile(self, fed: Iterable[Any]) -> Variant:
-        return Variant(self.session, build_step(self._fetch, self._updates, fed), self._placer)
+        built = build_step(self._fetch, self._updates, fed)
+        if numbers := step_numbers(built):
+            built = build_step(self._fetch, self._updates, (*fed, *numbers))
+        return Variant(self.session, built, self._placer, numbers)
 
-    def _prepare_for(self, feeds: Feeds | None, key: str | None) -> Work:
+    def _prepare_for(self, feeds: Feeds | None, given: str | None, key: str) -> Work:
         """Prepares one of the user's own steps. Its key may have committed in another session of the run."""
         try:
             self._check_files()
-            return self._prepare(feeds)
+            return self._prepare(feeds, key)
         except (Unavailable, Overloaded, OutcomeUnknown) as error:
-            if key is None or not self.session._is_named:
+            if given is None or not self.session._is_named:
                 raise
             message = f"the step could not be sent, so it is not known if {key!r} has committed: {error}"
             raise OutcomeUnknown(message, key) from error
 
-    def _prepare(self, feeds: Feeds | None) -> Work:
+    def _prepare(self, feeds: Feeds | None, key: str | None = None) -> Work:
         feeds = {} if feeds is None else feeds
         if not isinstance(feeds, Mapping):
             raise TypeError(f"feeds must be a dict from inputs to arrays, not {type(feeds).__name__}")
         self._follow_row_state()
         variant = self._variant(self._plain.built.fed_intermediates(feeds))
         variant.check(self.session)
+        if variant.numbers:
+            # A retry has the same key, and a serial run the same but for the session's token.
+            name = str(next(self._unkeyed)) if key is None else key.removeprefix(self.session._token)
+            feeds = {**feeds, **dict.fromkeys(variant.numbers, ~zlib.crc32(name.encode(errors="replace")))}
         return Work(variant, _core.Feeds(variant.built.native, variant.built.order_feeds(feeds)))
 
     def _variant(self, intermediates: tuple[Tensor, ...]) -> Variant:

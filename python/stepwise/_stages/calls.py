@@ -18,10 +18,10 @@ from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit_all
 from stepwise._graph.update import Update
 from stepwise._ops.base import spec
-from stepwise._stages.packing import Packed
 
 if TYPE_CHECKING:
     from stepwise._session.built import BuiltStep
+    from stepwise._stages.packing import Packed
 
 _COUNTER = "stage_counter"
 
@@ -59,10 +59,13 @@ class _Seeds(Implied):
 
 
 def step_numbers(step: BuiltStep) -> list[Tensor]:
-    """What to feed a number for each batch, so that a step's stages are seeded and yet it changes nothing."""
-    if step.graph is None or _COUNTER not in step.native.updated_variables():
+    """What to feed a number, so that a step which does not train has seeds and yet leaves the count alone."""
+    if (graph := step.graph) is None or _COUNTER not in graph.variables:
         return []
-    return [it.step for it in step.graph._implied if isinstance(it, _Seeds)]
+    updated = set(step.native.updated_variables())
+    if _COUNTER not in updated or updated - graph._side_effects - graph._tallies:
+        return []
+    return [it.step for it in graph._implied if isinstance(it, _Seeds)]
 
 
 def add_stage(

@@ -15,7 +15,6 @@ from stepwise._graph.tensor import Tensor
 from stepwise._ops.base import Like, tensor
 from stepwise._ops.layout import shape
 from stepwise._stages.calls import Result, add_stage
-from stepwise._stages.packing import pack
 
 if TYPE_CHECKING:
     from stepwise._stages.packing import Backward
@@ -41,6 +40,8 @@ def op(
         gradient: `gradient(dy, *inputs)` gives a tuple with a gradient or None for each input.
         deterministic: Says that it gives the same bits on every machine, so that a plan may run it twice.
     """
+    from stepwise._stages.packing import pack
+
     if not callable(function) or not (gradient is None or callable(gradient)):
         raise graph_error("op", f"it takes functions, and not {function!r:.80} and {gradient!r:.80}")
     name, arguments = (

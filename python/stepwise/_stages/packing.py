@@ -28,6 +28,7 @@ whether it is being called for the last time."""
 Reducer = Callable[[Any], Any]
 """As `Pickler.reducer_override`."""
 
+_HASH_CHARACTERS = 64
 _TRACKERS = {cloudpickle.cloudpickle._make_skeleton_class: 4, cloudpickle.cloudpickle._make_skeleton_enum: 5}
 """Which argument of each is an id that is drawn at random, and so would differ between two runs."""
 
@@ -45,6 +46,7 @@ class Packed(NamedTuple):
     """Code as an operation holds it."""
 
     text: str
+    """It begins with a hash of the rest, by which a process knows what it has loaded."""
     digest: str
     """The same in each run of a program, wherever its files and lines are, since keys are bound to it."""
 
@@ -54,13 +56,13 @@ def pack(code: Code, reducer: Reducer = lambda _: NotImplemented, imports: Itera
     pickler = _Pickler(reducer)
     body, meaning = pickler.dumps(code), _Meaning(reducer).dumps(code)
     versions = {name: _version_of(name) for name in sorted({*pickler.packages, *imports})}
-    text = base64.b64encode(pickle.dumps((sys.version_info[:2], versions, body))).decode()
-    return Packed(text, hashlib.sha256(meaning).hexdigest())
+    text = base64.b64encode(pickle.dumps((sys.version_info[:2], versions, body)))
+    return Packed(hashlib.sha256(text).hexdigest() + text.decode(), hashlib.sha256(meaning).hexdigest())
 
 
 def unpack(text: str) -> Code:
     """Raises `ImportError` if this interpreter lacks something that it was packed with."""
-    python, versions, body = pickle.loads(base64.b64decode(text))
+    python, versions, body = pickle.loads(base64.b64decode(text[_HASH_CHARACTERS:]))
     if python != sys.version_info[:2]:
         raise ImportError("it is from Python {}.{}, and this is {}.{}".format(*python, *sys.version_info))
     for name, version in versions.items():
@@ -138,7 +140,8 @@ class _Meaning(_Pickler):
             return value.encode(errors="surrogatepass")
         if type(value) is types.CodeType:
             signature = value.co_argcount, value.co_kwonlyargcount, value.co_flags, value.co_varnames
-            return signature, value.co_code, value.co_consts, value.co_names
+            handlers = getattr(value, "co_exceptiontable", None)
+            return signature, value.co_code, handlers, value.co_consts, value.co_names
         if type(value) in (set, frozenset) and all(type(it) in (str, bytes, int) for it in value):
             return sorted(value, key=repr)
         if type(value) is dict and not _PLACES.isdisjoint(value):

@@ -35,6 +35,8 @@ _TRACEBACK_BYTES = 3500
 class _Mailbox:
     def __init__(self) -> None:
         self._socket, self._file = os.dup(0), os.dup(1)
+        # A fork that returned from the user's code would otherwise answer too.
+        os.register_at_fork(after_in_child=self._leave)
         # What the user's code prints goes to the log.
         os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
         os.dup2(2, 1)
@@ -66,6 +68,11 @@ class _Mailbox:
         self._reach(start + len(text))
         self._memory[start : start + len(text)] = text
         os.write(self._socket, _WORDS.pack(start, len(text)))
+
+    def _leave(self) -> None:
+        for descriptor in self._socket, self._file:
+            os.dup2(0, descriptor, inheritable=False)
+        self._memory = self._readable = memoryview(b"")
 
     def _reach(self, end: int) -> None:
         if end > len(self._memory):

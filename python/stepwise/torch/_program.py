@@ -86,9 +86,8 @@ class UnsupportedModel(GraphError):
     def __init__(self, missing: Iterable[str]) -> None:
         self.missing = list(dict.fromkeys(missing))
         origin, listed = user_line(), "".join(f"\n  - {item}" for item in self.missing)
-        super().__init__(
-            f"torch.load at {origin}: the module cannot be translated:{listed}", "torch.load", origin
-        )
+        text = f"the module cannot be translated:{listed}\nsw.torch.stage has PyTorch itself run a module."
+        super().__init__(f"torch.load at {origin}: {text}", "torch.load", origin)
 
 
 def _on_numbers_or_tensors(

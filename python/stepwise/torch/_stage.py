@@ -18,7 +18,6 @@ from stepwise._graph.graph import Implied
 from stepwise._graph.lock import building
 from stepwise._graph.origin import graph_error
 from stepwise._stages.calls import Result, add_stage
-from stepwise._stages.packing import Packed, pack
 from stepwise.torch import _namesakes
 from stepwise.torch._model import Model, create_the_rest
 from stepwise.torch._translate.calls import assigning, conformed
@@ -26,6 +25,7 @@ from stepwise.torch._translate.calls import assigning, conformed
 if TYPE_CHECKING:
     import torch
 
+    from stepwise._stages.packing import Packed
     from stepwise.torch._capture.arguments import Flattener
 
 
@@ -207,6 +207,7 @@ class Stage(Model):
     def _form(self, arguments: Any, flat: Flattener, inputs: Sequence[sw.Tensor]) -> _Form:
         """Runs a copy of the module on the example."""
         import torch
+        from torch._library.custom_ops import OPDEFS
 
         from stepwise.torch._capture.arguments import call_module, flatten_results
         from stepwise.torch._staged import crossing_dtype
@@ -216,7 +217,7 @@ class Stage(Model):
         device = self._device if torch.accelerator.is_available() else "cpu"
         outputs: list[torch.Tensor] = []
         try:
-            twin = copy.deepcopy(self._module).to(device)
+            twin = copy.deepcopy(self._module, {id(it): it for it in OPDEFS.values()}).to(device)
             with torch.random.fork_rng(devices=[]), torch.compiler.set_stance("force_eager"):
                 returned = call_module(twin, arguments, [it.to(device) for it in examples])
         except Exception as error:
@@ -253,6 +254,7 @@ class Stage(Model):
         return _Form(structure, results, changed)
 
     def _pack(self, arguments: Any, form: _Form) -> Packed:
+        from stepwise._stages.packing import pack
         from stepwise.torch._staged import StagedModule, reducer
 
         weights = {name: it.tensor for name, it in self._weights.items()}
