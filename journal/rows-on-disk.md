@@ -17,7 +17,7 @@ The disk is a virtual one with one queue, shared with other work. By `fio`, with
 
 So the limit is 140,000 misses a second, if writes cost nothing. The size of a read does not matter, and nor does the interface. Native asynchronous I/O won because containers forbid io_uring by default.
 
-`tools/row_stores/compare.cpp` put three stores behind one cache of a quarter of the rows. The table and the batch were an eighth of the main job's, with its rows of 128 bytes, Zipf ranks that
+`tools/row_stores/compare.cpp` (commit `85541987`) put three stores behind one cache of a quarter of the rows. The table and the batch were an eighth of the main job's, with its rows of 128 bytes, Zipf ranks that
 drift by ten a step, and every row checked. A step had 1,745 misses, and as many evictions. Three runs each, in turns:
 
 | Store | Misses a second | Core-µs a miss |
@@ -46,7 +46,16 @@ In place, a row is smaller than a sector, so an eviction reads and then writes: 
 - **A full disk loses nothing.** The segments stay in memory, undoing and reading go on, and writes fail with the cause until a retry succeeds.
 - **The leader is told a larger memory:** half of the free disk, and at most 16 times the real one. That needed no change of protocol or of placement. See below for what it costs.
 
+**The first log stopped training at each save.** It filled one segment at a time, of up to 1 MiB, so a segment had rows from all over the shard. A save goes in order of rows, and so read each row by itself:
+every miss since the last save, once more. The rate fell from 28 steps a second to 1 or 2, for the rest of the run. The comparison of stores had no saves, and could not show it. Now each *band* of about 2 MiB of rows fills 16 KiB segments of its own, and
+a save's slice is a band. The rate during a save then fell by a tenth. The bands' buffers take up to 2.4% of the rows' size, which the cache loses.
+
+Small segments had two costs. Writes and cleaning could no longer wait behind reads ahead, so those have a queue of their own, and cleaning leaves alone a record that is being read. And a direct write beyond a file's end is
+synchronous, so writing every row went from 250 MB/s to 35. Growing the file ahead with `fallocate` brought it back to about 200.
+
 The first guess at the monitor's pause was to lay only writes beside the reader. But a reader now runs at the last committed version, and so made a copy of its own. Lending old versions mended that.
+
+## What it does
 
 Beside a monitor that takes the norm of a 4 GB table each second, the longest pause is now 0.08 s, or 0.17 of the norm's own time, and a task grows by 0.3 GB and not by 2.
 
@@ -59,6 +68,6 @@ Beside a monitor that takes the norm of a 4 GB table each second, the longest pa
 - **Unwritten rows are free only with a disk,** for shards beyond a quarter of the memory. `Layer` works without one, but lookups of unwritten rows are slower than a tensor's.
 - **A step cannot use all the rows of a shard that is larger than its task's memory,** and a `session.write` of over a sixty-fourth of a shard goes through the old spilling, which refuses over four times the memory. Both need to go in slices, as does `top_k`.
 - **A cut or a join of a shard on disk copies it in one turn.** At gigabytes the task would be taken for stuck. A new copy by stream stores every row, since it is not told the initializer.
-- **A scan of a log that has aged is a random read for each row.** Cleaning could sort the rows that it moves.
+- **The cache has about half of the memory.** With memory for a quarter of the rows it holds an eighth: the index takes an eighth of the memory, the log's buffers a tenth, and steps are left a quarter.
 - **A table and its optimizer's state miss separately,** for the same ids. One record for both would halve the reads.
-- The simulator's disks flip bits, drop writes and fail reads. A full one is tested only on a shard, and a stalled one not at all. The guides do not mention `--disk` yet.
+- The simulator's disks flip bits, drop writes and fail reads. A full one is tested on a shard, and was tried once on a cluster: the step failed with the cause in 0.02 s, a save and a read worked, and training went on with the same bits. A stalled one has not been tried. The guides do not mention `--disk` yet.

@@ -110,5 +110,8 @@ A lab that came with trained vectors found three ways to load them, and each los
 `insert` is one step of the existing kernels, so it needs no new protocol. Its cost is the index's: with 8 ways and one bucket for a key, a million keys all fit only at a sixteenth of
 the capacity. That is cheap only where unwritten rows are free. A second bucket for each key would allow nine tenths, and changes the stored format. `top_k` still makes all the scores at once, on the shards.
 
-Compiling 400 tables took 23 s, since each compared all pairs of names. One `Strays` for the graph and an index of names by prefix make it 3 s on a busy box, against 0.4 s for plain tables, and linear:
-1.8 s of that is the leader's, for nine variables a table against two, and 0.4 s is one walk of the graph for each table.
+Compiling 400 tables took 23 s, since each compared all pairs of names. One `Strays` for the graph and an index of names by prefix make it 2.2 s, against 0.18 s for plain tables, and 0.5 s for 100. That is 12 times, where the aim was 5.
+About half is the leader's, for nine variables a table against two. A third is Python adding 50 nodes for each table, which could be one operation, and a tenth is one walk of the graph for each.
+
+`evict_idle` still makes a step with many new keys three times as long, and nothing was built for it. Admitting on the shards first, and evicting centrally only for the keys that were refused, would help only until the table is full.
+The cure is to evict on the shards. For that the stamps need the buckets' division, and `flow::layout::admission_key` needs an operation by rows that tells which of them the step trains.

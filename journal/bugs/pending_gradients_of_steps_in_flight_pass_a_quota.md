@@ -1,10 +1,12 @@
 # The pending gradients of steps in flight pass a quota
 
-**Still open.** (other) A job with a delay can pass its memory quota by the pending gradients of the steps that were already in flight. Its next step raises `PlacementError`, and `session.apply_pending` frees them. Leave each quota room for the delay times a batch's distinct rows.
+**Still open.** (other) A job with a delay can pass its memory quota by one gradient for each step in flight, even a lone step. Its next step raises `PlacementError`, and `session.apply_pending` frees them. Leave each quota room for the delay times a batch's distinct rows.
 
 **Found by** the test pass on quotas.
 
 **How it showed.** `sw.fit` held 76 MB under a quota of 14 MB.
+
+With one step at a time, and gradients of 17 MB, it held 56 MB under a quota of 50, and the next step was refused (three runs of three). So a lone step passes it by its own gradient, for the same cause.
 
 **Cause.** The leader checks the quota when it launches a step, by the sizes that tasks have reported. A gradient's size is known only once its step has run.
 

@@ -3,6 +3,7 @@
 //! It uses Linux's native asynchronous I/O, which is as quick here as io_uring, and which containers allow by default.
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
@@ -10,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::{fs, io};
 
-use rustix::fs::{Mode, OFlags};
+use rustc_hash::FxHashMap;
+use rustix::fs::{FallocateFlags, Mode, OFlags};
 use stepwise_graph::TaskKind;
 use stepwise_program::TaskSpec;
 use stepwise_shard::{Disk, File, Request};
@@ -21,6 +23,8 @@ const PAGE_BYTES: usize = 4096;
 const DEPTH: usize = 128;
 /// The largest of them. The kernel joins those that follow each other.
 const TRANSFER_BYTES: usize = 16 << 10;
+/// A file grows by a sixteenth of its size at a time, or by this much if that is more.
+const LEAST_GROWTH_BYTES: u64 = 4 << 20;
 /// Rows take up to this many times their size on disk, with their checksums and the garbage among them.
 const BYTES_A_ROW_BYTE: u64 = 2;
 /// A task has on disk at most this many times its memory, since each row there leaves an entry in an index.
@@ -48,6 +52,7 @@ pub(super) struct DirectDisk {
 struct DirectFile {
     /// It is here until this is dropped.
     file: Option<Arc<fs::File>>,
+    length: Cell<u64>,
     jobs: mpsc::Sender<Job>,
 }
 
@@ -64,6 +69,9 @@ struct Job {
     asked: usize,
     in_flight: usize,
     written: Option<Arc<Vec<u8>>>,
+    is_ahead: bool,
+    /// What to add to the file first. A write beyond a file's end would hold the thread up until it had ended.
+    growth: Range<u64>,
     outcome: Outcome,
     answer: mpsc::Sender<Outcome>,
 }
@@ -84,15 +92,28 @@ impl Disk for DirectDisk {
     fn create(&self) -> io::Result<Box<dyn File>> {
         let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
         let file = rustix::fs::open(&self.folder, flags, Mode::RUSR | Mode::WUSR)?;
-        Ok(Box::new(DirectFile { file: Some(Arc::new(file.into())), jobs: self.jobs.clone() }))
+        Ok(Box::new(DirectFile {
+            file: Some(Arc::new(file.into())),
+            length: Cell::new(0),
+            jobs: self.jobs.clone(),
+        }))
     }
 }
 
 impl DirectFile {
-    fn begin(&self, mut spans: Vec<Range<u64>>, written: Option<Arc<Vec<u8>>>) -> Box<dyn Request> {
+    fn begin(
+        &self,
+        mut spans: Vec<Range<u64>>,
+        written: Option<Arc<Vec<u8>>>,
+        is_ahead: bool,
+    ) -> Box<dyn Request> {
         let read_bytes = if written.is_some() { 0 } else { spans.iter().map(|it| it.end - it.start).sum() };
         let ((answer, outcome), file) =
             (mpsc::channel(), self.file.clone().expect("it has not been dropped"));
+        let (length, end) = (self.length.get(), written.as_ref().map_or(0, |_| spans[0].end));
+        if end > length {
+            self.length.set(end + LEAST_GROWTH_BYTES.max(end / 16).next_multiple_of(PAGE_BYTES as u64));
+        }
         spans.reverse();
         let job = Job {
             file,
@@ -100,6 +121,8 @@ impl DirectFile {
             asked: 0,
             in_flight: 0,
             written,
+            is_ahead,
+            growth: length..self.length.get(),
             outcome: Ok(vec![0; read_bytes as usize]),
             answer,
         };
@@ -110,13 +133,13 @@ impl DirectFile {
 }
 
 impl File for DirectFile {
-    fn read(&self, spans: Vec<Range<u64>>) -> Box<dyn Request> {
-        self.begin(spans, None)
+    fn read(&self, spans: Vec<Range<u64>>, is_ahead: bool) -> Box<dyn Request> {
+        self.begin(spans, None, is_ahead)
     }
 
     fn write(&self, offset: u64, bytes: Arc<Vec<u8>>) -> Box<dyn Request> {
         let span = offset..offset + bytes.len() as u64;
-        self.begin(vec![span], Some(bytes))
+        self.begin(vec![span], Some(bytes), false)
     }
 }
 
@@ -164,10 +187,10 @@ struct Engine {
     buffer: memmap2::MmapMut,
     slots: Vec<Slot>,
     free: Vec<usize>,
-    /// In the order that they came. They are numbered from `first_job`, and those before `next_job` have nothing left to ask.
-    jobs: VecDeque<Job>,
-    first_job: usize,
-    next_job: usize,
+    jobs: FxHashMap<usize, Job>,
+    last_job: usize,
+    /// The jobs that have more to ask: those that are waited for, and then the reads ahead.
+    queues: [VecDeque<usize>; 2],
 }
 
 /// Makes a system call again if a signal interrupts it.
@@ -188,54 +211,49 @@ impl Engine {
         uninterrupted(|| unsafe { libc::syscall(libc::SYS_io_setup, DEPTH, place) })?;
         let (buffer, slots) =
             (memmap2::MmapMut::map_anon(DEPTH * TRANSFER_BYTES)?, (0..DEPTH).map(|_| Slot::default()));
-        let (jobs, first_job, next_job) = Default::default();
+        let (jobs, last_job, queues) = Default::default();
         Ok(Self {
             context,
             buffer,
             slots: slots.collect(),
             free: (0..DEPTH).collect(),
             jobs,
-            first_job,
-            next_job,
+            last_job,
+            queues,
         })
     }
 
     fn run(mut self, queue: &mpsc::Receiver<Job>) {
         while let Ok(job) = queue.recv() {
-            self.jobs.push_back(job);
+            self.add(job);
             while !self.jobs.is_empty() {
-                self.jobs.extend(queue.try_iter());
+                queue.try_iter().for_each(|job| self.add(job));
                 self.submit();
                 self.reap();
-                while let Some(job) = self.jobs.pop_front_if(|job| job.spans.is_empty() && job.in_flight == 0)
-                {
-                    self.first_job += 1;
-                    self.next_job = self.next_job.max(self.first_job);
-                    drop(job.answer.send(job.outcome));
-                }
             }
         }
     }
 
-    /// Fills a free slot with the next transfer, if there is one that may begin.
-    fn prepare(&mut self) -> Option<libc::iocb> {
-        while self.jobs.get(self.next_job - self.first_job)?.spans.is_empty() {
-            self.next_job += 1;
-        }
-        let (earlier, job) =
-            (self.jobs.range(..self.next_job - self.first_job), &self.jobs[self.next_job - self.first_job]);
-        // A write may replace what an earlier read of its file has yet to get.
-        if job.written.is_some()
-            && earlier
-                .into_iter()
-                .any(|it| it.in_flight > 0 && it.written.is_none() && Arc::ptr_eq(&it.file, &job.file))
+    fn add(&mut self, job: Job) {
+        assert!(!job.spans.is_empty(), "a request is for some bytes");
+        if let Range { start, end } = job.growth
+            && start < end
         {
-            return None;
+            // If there is no room, the write says so.
+            let _ = rustix::fs::fallocate(&job.file, FallocateFlags::empty(), start, end - start);
         }
+        self.last_job += 1;
+        self.queues[usize::from(job.is_ahead)].push_back(self.last_job);
+        self.jobs.insert(self.last_job, job);
+    }
+
+    /// Fills a free slot with the next transfer, if there are both.
+    fn prepare(&mut self) -> Option<libc::iocb> {
+        let queue = self.queues.iter_mut().find(|queue| !queue.is_empty())?;
         let (number, page) = (self.free.pop()?, PAGE_BYTES as u64);
-        let (slot, job) = (&mut self.slots[number], &mut self.jobs[self.next_job - self.first_job]);
+        let (slot, job) = (&mut self.slots[number], self.jobs.get_mut(&queue[0])?);
         let first = job.spans.last()?.start / page * page;
-        (slot.job, slot.position, slot.pages) = (self.next_job, job.asked, first..first);
+        (slot.job, slot.position, slot.pages) = (queue[0], job.asked, first..first);
         slot.pieces.clear();
         let limit = first + TRANSFER_BYTES as u64;
         while let Some(span) =
@@ -248,6 +266,7 @@ impl Engine {
             job.spans.extend((end < span.end).then_some(end..span.end));
         }
         job.in_flight += 1;
+        queue.pop_front_if(|_| job.spans.is_empty());
         let bytes = &mut self.buffer[number * TRANSFER_BYTES..][..(slot.pages.end - first) as usize];
         job.written.iter().for_each(|all| bytes.copy_from_slice(&all[slot.position..job.asked]));
         // SAFETY: it is plain numbers, of which zero is the default.
@@ -294,8 +313,8 @@ impl Engine {
     }
 
     fn end(&mut self, number: usize, moved: io::Result<u64>) {
-        let Slot { job, ref pages, ref pieces, mut position } = self.slots[number];
-        let job = &mut self.jobs[job - self.first_job];
+        let Slot { job: key, ref pages, ref pieces, mut position } = self.slots[number];
+        let job = self.jobs.get_mut(&key).expect("a job outlasts its transfers");
         match (moved, &mut job.outcome) {
             (Err(error), _) => job.outcome = Err(error),
             (Ok(bytes), _) if bytes < pages.end - pages.start => {
@@ -316,6 +335,12 @@ impl Engine {
         }
         job.in_flight -= 1;
         self.free.push(number);
+        if job.in_flight == 0
+            && job.spans.is_empty()
+            && let Some(job) = self.jobs.remove(&key)
+        {
+            drop(job.answer.send(job.outcome));
+        }
     }
 }
 
@@ -331,26 +356,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reads_give_any_spans_as_they_were_before_the_writes_that_follow() {
+    fn reads_give_any_spans_of_what_was_written() {
         let folder = tempfile::tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap();
         let file = DirectDisk::open(folder.path().into()).unwrap().create().unwrap();
         let contents =
             |turn: usize| Arc::new(Vec::from_iter((0..4 << 20).map(|at: usize| (at % 251 + turn) as u8)));
-        file.write(0, contents(0)).wait().unwrap();
         let repeated = [7..20_000, 7..20_000, 16_380..16_390, 100_000..3_000_001];
         let spans = Vec::from_iter(
             repeated.into_iter().chain((0..900).map(|n| 3_100_000 + n * n..3_100_136 + n * n)),
         );
-        let turns = Vec::from_iter(
-            (1..4).map(|turn| (file.read(spans.clone()), file.write(0, contents(turn)).wait())),
-        );
-        for (turn, (read, written)) in turns.into_iter().enumerate() {
+        for turn in 0..3 {
             let all = contents(turn);
             let expected =
                 Vec::from_iter(spans.iter().map(|it| &all[it.start as usize..it.end as usize])).concat();
-            assert!(written.is_ok() && read.wait().unwrap() == expected);
+            file.write(0, all).wait().unwrap();
+            let reads = [true, true, false].map(|is_ahead| file.read(spans.clone(), is_ahead));
+            assert!(reads.into_iter().all(|read| read.wait().unwrap() == expected));
         }
-        assert!(file.read(vec![0..1, 5 << 20..6 << 20]).wait().is_err());
+        assert!(file.read(vec![0..1, 9 << 20..10 << 20], false).wait().is_err());
         assert!(file.write(1, contents(0)).wait().is_err());
     }
 }

@@ -12,10 +12,10 @@ pub trait Disk: Send + Sync {
     fn create(&self) -> io::Result<Box<dyn File>>;
 }
 
-/// Its requests begin at once. A write takes effect after the earlier reads, and nothing that is being written is read.
+/// Its requests begin at once. They may end in any order, so none may overlap a write that has not ended.
 pub trait File: Send {
-    /// Reads spans whose starts ascend. The answer has their bytes, one after another.
-    fn read(&self, spans: Vec<Range<u64>>) -> Box<dyn Request>;
+    /// Reads spans whose starts ascend. The answer has their bytes, one after another. Other requests go before one that `is_ahead` of its need.
+    fn read(&self, spans: Vec<Range<u64>>, is_ahead: bool) -> Box<dyn Request>;
     /// Writes whole pages.
     fn write(&self, offset: u64, bytes: Arc<Vec<u8>>) -> Box<dyn Request>;
 }

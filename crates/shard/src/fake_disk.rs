@@ -8,6 +8,8 @@ use super::disk::{Disk, File, Request};
 
 /// A page of a fake disk is this small, so that even a tiny shard's rows leave memory.
 const PAGE_BYTES: usize = 32;
+/// A fake disk reads the spans that begin in one stretch of this size together.
+const TRANSFER_BYTES: u64 = 4 * PAGE_BYTES as u64;
 
 /// What is wrong with a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +24,7 @@ pub enum DiskFault {
     DropsWrites,
 }
 
-/// Its clones are the same disk. Each request seems to take until it has been asked about a few times.
+/// Its clones are the same disk. Each request seems to take until it has been asked about a few times. A read happens as late as it can.
 #[derive(Clone, Default)]
 pub struct FakeDisk(Arc<Mutex<State>>);
 
@@ -30,17 +32,18 @@ pub struct FakeDisk(Arc<Mutex<State>>);
 struct State {
     fault: Option<DiskFault>,
     requests: usize,
-    waits: usize,
+    transfers: usize,
     bytes: usize,
 }
 
-struct FakeFile(FakeDisk, Mutex<Vec<u8>>);
+struct FakeFile(FakeDisk, Arc<Mutex<Vec<u8>>>);
 
 struct Answer {
-    disk: FakeDisk,
     asks_left: usize,
-    outcome: io::Result<Vec<u8>>,
+    outcome: Outcome,
 }
+
+type Outcome = Box<dyn FnOnce() -> io::Result<Vec<u8>> + Send>;
 
 impl FakeDisk {
     /// Gives it a fault from now on, or heals it.
@@ -48,10 +51,14 @@ impl FakeDisk {
         self.state().fault = fault;
     }
 
-    /// How many requests it has had, and how many of those have been waited for.
-    pub fn requests(&self) -> (usize, usize) {
-        let state = self.state();
-        (state.requests, state.waits)
+    /// How many requests it has had.
+    pub fn requests(&self) -> usize {
+        self.state().requests
+    }
+
+    /// How many transfers its reads have taken.
+    pub fn transfers(&self) -> usize {
+        self.state().transfers
     }
 
     /// The size of its files.
@@ -63,10 +70,10 @@ impl FakeDisk {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn answer(&self, outcome: io::Result<Vec<u8>>) -> Box<dyn Request> {
+    fn answer(&self, outcome: Outcome) -> Box<dyn Request> {
         let mut state = self.state();
         state.requests += 1;
-        Box::new(Answer { disk: self.clone(), asks_left: state.requests % 5, outcome })
+        Box::new(Answer { asks_left: state.requests % 5, outcome })
     }
 }
 
@@ -76,22 +83,23 @@ impl Disk for FakeDisk {
     }
 
     fn create(&self) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(FakeFile(self.clone(), Mutex::default())))
+        Ok(Box::new(FakeFile(self.clone(), Arc::default())))
     }
 }
 
 impl File for FakeFile {
-    fn read(&self, spans: Vec<Range<u64>>) -> Box<dyn Request> {
+    fn read(&self, spans: Vec<Range<u64>>, _: bool) -> Box<dyn Request> {
         assert!(spans.is_sorted_by_key(|span| span.start), "a read's spans must ascend");
-        let (held, fault) = (self.1.lock().unwrap_or_else(PoisonError::into_inner), self.0.state().fault);
-        let parts = spans.iter().map(|span| &held[span.start as usize..span.end as usize]);
-        let mut bytes = parts.collect::<Vec<_>>().concat();
-        bytes[0] ^= u8::from(fault == Some(DiskFault::FlipsBits));
-        self.0.answer(if fault == Some(DiskFault::Unreadable) {
-            Err(io::Error::other("bad sector"))
-        } else {
-            Ok(bytes)
-        })
+        let transfers = spans.chunk_by(|a, b| a.start / TRANSFER_BYTES == b.start / TRANSFER_BYTES);
+        self.0.state().transfers += transfers.count();
+        let (file, fault) = (self.1.clone(), self.0.state().fault);
+        self.0.answer(Box::new(move || {
+            let held = file.lock().unwrap_or_else(PoisonError::into_inner);
+            let parts = spans.iter().map(|span| &held[span.start as usize..span.end as usize]);
+            let mut bytes = parts.collect::<Vec<_>>().concat();
+            bytes[0] ^= u8::from(fault == Some(DiskFault::FlipsBits));
+            if fault == Some(DiskFault::Unreadable) { Err(io::Error::other("bad sector")) } else { Ok(bytes) }
+        }))
     }
 
     fn write(&self, offset: u64, bytes: Arc<Vec<u8>>) -> Box<dyn Request> {
@@ -107,13 +115,13 @@ impl File for FakeFile {
             _ => (bytes.len(), Ok(Vec::new())),
         };
         held[start..][..written].copy_from_slice(&bytes[..written]);
-        self.0.answer(outcome)
+        self.0.answer(Box::new(|| outcome))
     }
 }
 
 impl Drop for FakeFile {
     fn drop(&mut self) {
-        self.0.state().bytes -= self.1.get_mut().unwrap_or_else(PoisonError::into_inner).len();
+        self.0.state().bytes -= self.1.lock().unwrap_or_else(PoisonError::into_inner).len();
     }
 }
 
@@ -124,7 +132,6 @@ impl Request for Answer {
     }
 
     fn wait(self: Box<Self>) -> io::Result<Vec<u8>> {
-        self.disk.state().waits += 1;
-        self.outcome
+        (self.outcome)()
     }
 }

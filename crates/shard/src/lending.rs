@@ -55,7 +55,7 @@ impl Shard {
         self.value.copy(&Wanted::Ascending(&rows), &mut newest).ok()?;
 
         let mut old = std::mem::take(&mut self.value);
-        self.overwritten_since(newer).for_each(|overwritten| overwritten.put_back(&mut old));
+        self.overwritten_since(newer).for_each(|overwritten| old.undo(overwritten));
         self.past(version).and_then(|(_, snapshot)| snapshot).inspect(|kept| kept.put_back(&mut old));
         let old = old.tensor().expect("it was one").clone();
         self.value = Value::over(old.clone()).expect("it has rows, and not too many");

@@ -292,7 +292,7 @@ impl Shard {
         let (newer, snapshot) = self.past(version)?;
         let mut value = Value::from(self.value.to_tensor().ok()?);
         for overwritten in self.overwritten_since(newer) {
-            overwritten.put_back(&mut value);
+            value.undo(overwritten);
         }
         if let Some(snapshot) = snapshot {
             self.go_back_to(snapshot, &mut value);
@@ -644,7 +644,7 @@ impl Shard {
     }
 
     fn put_back(&mut self, overwritten: &Overwritten) {
-        overwritten.put_back(&mut self.value);
+        self.value.undo(overwritten);
         if let Some(value) = self.value.tensor_mut().filter(|it| it.is_spilled()) {
             *value = Tensor::from_bytes(value.dtype(), value.shape(), value.bytes())
                 .expect("it was in memory before");

@@ -5,7 +5,6 @@ use std::ops::Range;
 use stepwise_tensor::{DType, Result, Tensor, for_each_cold_row, prefetch_output, with_row_bytes};
 
 use super::bitmap::Bitmap;
-use super::value::Value;
 
 /// What one update replaced.
 pub(super) enum Overwritten {
@@ -87,20 +86,7 @@ impl Overwritten {
         if let Self::Spilled { old, rows } = self { rows * old.row_bytes() } else { 0 }
     }
 
-    pub(super) fn put_back(&self, value: &mut Value) {
-        match self {
-            Self::Spilled { old, .. } => value.put_range(0, &old.bytes()[..self.spilled_bytes()]),
-            Self::Whole(old) => *value = old.clone().into(),
-            Self::Rows { rows, bytes } => {
-                let width = value.row_bytes();
-                value.put(
-                    rows.iter().enumerate().rev().map(|(at, &row)| (row, &bytes[at * width..][..width])),
-                );
-            }
-        }
-    }
-
-    /// As [`Self::put_back`], where `out` holds only the `wanted` rows.
+    /// Undoes it in `out`, which holds only the `wanted` rows.
     pub(super) fn put_back_in(&self, wanted: &Wanted, out: &mut [u8], width: usize) {
         match self {
             Self::Whole(old) => wanted.copy(old, out),

@@ -7,7 +7,7 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, ensure};
 
 use super::disk::Volume;
 use super::layer::{Base, FirstRows, Layer};
-use super::past::{self, Wanted};
+use super::past::{self, Overwritten, Wanted};
 
 /// How much is copied at a time between values that are on disk.
 const MOVED_BYTES: usize = 1 << 20;
@@ -226,6 +226,22 @@ impl Value {
         match self.tensor_mut() {
             Some(tensor) => tensor.bytes_mut()[first * width..][..values.len()].copy_from_slice(values),
             None => self.put((first..).zip(values.chunks_exact(width))),
+        }
+    }
+
+    /// Puts back what an update replaced.
+    pub(super) fn undo(&mut self, overwritten: &Overwritten) {
+        match overwritten {
+            Overwritten::Spilled { old, .. } => {
+                self.put_range(0, &old.bytes()[..overwritten.spilled_bytes()])
+            }
+            Overwritten::Whole(old) => *self = old.clone().into(),
+            Overwritten::Rows { rows, bytes } => {
+                let width = self.row_bytes();
+                self.put(
+                    rows.iter().enumerate().rev().map(|(at, &row)| (row, &bytes[at * width..][..width])),
+                );
+            }
         }
     }
 

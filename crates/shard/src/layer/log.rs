@@ -1,10 +1,12 @@
 //! The rows that a layer has on disk: a file of segments, each filled in memory and written whole.
 //!
 //! So a row costs one small read when it is wanted, and a share of a large write when it leaves memory. A record that is no
-//! longer its row's is garbage. The emptiest segment is cleaned, by appending its rows again, once there is too much of that.
+//! longer its row's is garbage. A half-empty segment is cleaned, by appending its rows again, once there is too much of that.
+//!
+//! Each *band* of consecutive rows fills segments of its own. So a save, which goes in order of rows, reads whole segments.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use stepwise_protocol::coverage::Probe;
@@ -13,14 +15,18 @@ use stepwise_tensor::{Result, TensorError};
 use super::index::FRAME_BIT;
 use crate::disk::{File, Request, Volume};
 
-/// A segment is one part in this many of its shard, within limits.
-const SEGMENTS_A_SHARD: usize = 1024;
-/// The largest segment, unless its rows are larger.
-const MOST_SEGMENT_BYTES: usize = 1 << 20;
-/// A segment has at least this many rows, if they fit in the largest.
+/// A segment has at least this many pages.
+const SEGMENT_PAGES: usize = 4;
+/// A segment has at least this many rows, unless that would pass this many pages.
 const LEAST_RECORDS: usize = 4;
-/// A write of rows waits for the disk while this many segments are on their way there.
-const MOST_UNWRITTEN: usize = 4;
+/// Rows are not put together in a segment of more pages than this.
+const MOST_SEGMENT_PAGES: usize = 256;
+/// The bands are halved when the live records would fill more than this many segments for each. Each has one in memory.
+const SEGMENTS_A_BAND: usize = 128;
+/// How many segments may be on their way to the disk, and how many from it for cleaning. Within this, it is one for each band.
+const IN_FLIGHT: RangeInclusive<usize> = 2..=128;
+/// Cleaning takes the emptiest of this many segments that are worth it.
+const CANDIDATES: usize = 8;
 /// Cleaning begins once the segments in use could hold this many hundredths of the rows that they have.
 const CLEANED_FROM_PERCENT: usize = 150;
 /// At this many hundredths, writes of rows wait for it.
@@ -36,11 +42,12 @@ struct Segment {
     generation: u32,
     /// Whether it is being filled, written or cleaned.
     is_busy: bool,
+    /// Its records, while it is being filled or written.
+    bytes: Option<Arc<Vec<u8>>>,
 }
 
 struct Unwritten {
     segment: u32,
-    bytes: Arc<Vec<u8>>,
     /// None if the last try has failed.
     request: Option<Box<dyn Request>>,
 }
@@ -68,9 +75,14 @@ pub(super) struct Log {
     segments: Vec<Segment>,
     free: Vec<u32>,
     live: usize,
-    open: Option<(u32, Vec<u8>)>,
+    busy: usize,
+    rows: usize,
+    /// The segment that each band is filling.
+    open: Vec<Option<u32>>,
     unwritten: VecDeque<Unwritten>,
-    cleaning: Option<(u32, Box<dyn Request>)>,
+    cleaning: VecDeque<(u32, Box<dyn Request>)>,
+    /// Where the last search for a segment to clean ended.
+    hand: usize,
     /// Why the first of `unwritten` has failed, if it has.
     write_error: Option<String>,
 }
@@ -95,9 +107,9 @@ fn unusable(error: impl std::fmt::Display) -> TensorError {
 impl Log {
     pub fn new(volume: &Volume, rows: usize, width: usize) -> Result<Self> {
         let record_bytes = HEADER_BYTES + width;
-        let wanted =
-            (rows * width / SEGMENTS_A_SHARD).max(LEAST_RECORDS * record_bytes).min(MOST_SEGMENT_BYTES);
-        let segment_bytes = wanted.max(record_bytes).next_multiple_of(volume.disk.page_bytes());
+        let page = volume.disk.page_bytes();
+        let wanted = (LEAST_RECORDS * record_bytes).clamp(SEGMENT_PAGES * page, MOST_SEGMENT_PAGES * page);
+        let segment_bytes = wanted.max(record_bytes).next_multiple_of(page);
         Ok(Self {
             file: volume.disk.create().map_err(unusable)?,
             volume: volume.clone(),
@@ -107,17 +119,24 @@ impl Log {
             segments: Vec::new(),
             free: Vec::new(),
             live: 0,
-            open: None,
+            busy: 0,
+            rows,
+            open: vec![None],
             unwritten: VecDeque::new(),
-            cleaning: None,
+            cleaning: VecDeque::new(),
+            hand: 0,
             write_error: None,
         })
     }
 
     /// The memory that it takes, with as many buffers as it usually may.
     pub fn memory_bytes(&self) -> usize {
-        let buffers = self.segments.len().min(2 + MOST_UNWRITTEN.max(self.unwritten.len()));
+        let buffers = self.busy.max(self.segments.len().min(self.open.len() + 2 * self.most_in_flight()));
         buffers * self.segment_bytes + size_of_val(&self.segments[..])
+    }
+
+    fn most_in_flight(&self) -> usize {
+        self.open.len().clamp(*IN_FLIGHT.start(), *IN_FLIGHT.end())
     }
 
     fn seed(&self, place: u32) -> u32 {
@@ -132,27 +151,32 @@ impl Log {
 
     /// Gives the new record's place. It never fails: what the disk will not take stays in memory.
     pub fn append(&mut self, row: usize, value: &[u8]) -> u32 {
-        let (segment, mut bytes) = self.open.take().unwrap_or_else(|| self.open_segment());
-        let (start, place) = (bytes.len(), segment * self.records + (bytes.len() / self.record_bytes) as u32);
+        if self.live > self.open.len() * SEGMENTS_A_BAND * self.records as usize {
+            self.open = self.open.iter().flat_map(|&segment| [segment, None]).collect();
+        }
+        let band = row * self.open.len() / self.rows;
+        let number = self.open[band].unwrap_or_else(|| self.open_segment());
+        let start = self.segments[number as usize].bytes.as_ref().map_or(0, |bytes| bytes.len());
+        let place = number * self.records + (start / self.record_bytes) as u32;
+        let (seed, segment) = (self.seed(place), &mut self.segments[number as usize]);
+        let bytes = segment.bytes.as_mut().and_then(Arc::get_mut).expect("the disk has not been given it");
         bytes.extend_from_slice(&(u64::from(row as u32) << 32).to_le_bytes());
         bytes.extend_from_slice(value);
-        let sum = checksum(self.seed(place), &bytes[start + 4..]);
+        let sum = checksum(seed, &bytes[start + 4..]);
         bytes[start..start + 4].copy_from_slice(&sum);
-        self.segments[segment as usize].live += 1;
+        segment.live += 1;
         self.live += 1;
-        if (place + 1).is_multiple_of(self.records) {
+        self.open[band] = Some(number).filter(|_| !(place + 1).is_multiple_of(self.records));
+        if self.open[band].is_none() {
             bytes.resize(self.segment_bytes, 0);
-            let bytes = Arc::new(bytes);
-            let request = self.write_error.is_none().then(|| self.write(segment, &bytes));
-            self.unwritten.push_back(Unwritten { segment, bytes, request });
+            let request = self.write_error.is_none().then(|| self.write(number));
+            self.unwritten.push_back(Unwritten { segment: number, request });
             self.collect_writes();
-        } else {
-            self.open = Some((segment, bytes));
         }
         place
     }
 
-    fn open_segment(&mut self) -> (u32, Vec<u8>) {
+    fn open_segment(&mut self) -> u32 {
         let number = self.free.pop().unwrap_or_else(|| {
             self.segments.push(Segment::default());
             assert!(
@@ -164,17 +188,21 @@ impl Log {
         let segment = &mut self.segments[number as usize];
         assert!(segment.live == 0 && !segment.is_busy, "only garbage is overwritten");
         (segment.generation, segment.is_busy) = (segment.generation.wrapping_add(1), true);
-        (number, Vec::with_capacity(self.segment_bytes))
+        segment.bytes = Some(Arc::new(Vec::with_capacity(self.segment_bytes)));
+        self.busy += 1;
+        number
     }
 
-    fn write(&self, segment: u32, bytes: &Arc<Vec<u8>>) -> Box<dyn Request> {
-        self.file.write(self.span(segment * self.records).start, bytes.clone())
+    fn write(&self, segment: u32) -> Box<dyn Request> {
+        let bytes = self.segments[segment as usize].bytes.clone().expect("it has not been written");
+        self.file.write(self.span(segment * self.records).start, bytes)
     }
 
     /// Lets go of the segments that have been written, and waits while too many have not. It stops at one that has failed.
     fn collect_writes(&mut self) {
-        while let (count, Some(first)) = (self.unwritten.len(), self.unwritten.front_mut())
-            && let Some(request) = first.request.take_if(|it| count > MOST_UNWRITTEN || it.is_done())
+        while let is_behind = self.unwritten.len() > self.most_in_flight()
+            && let Some(first) = self.unwritten.front_mut()
+            && let Some(request) = first.request.take_if(|it| is_behind || it.is_done())
         {
             let segment = first.segment;
             match request.wait() {
@@ -193,12 +221,12 @@ impl Log {
             return Err(TensorError::Invalid(why.into()));
         }
         while self.write_error.is_some() {
-            let Some(Unwritten { segment, bytes, request }) = self.unwritten.front_mut() else {
+            let Some(Unwritten { segment, request }) = self.unwritten.front_mut() else {
                 self.write_error = None;
                 break;
             };
-            let (segment, bytes, request) = (*segment, bytes.clone(), request.take());
-            let again = || self.write(segment, &bytes).wait();
+            let (segment, request) = (*segment, request.take());
+            let again = || self.write(segment).wait();
             request.and_then(|it| it.wait().ok()).map_or_else(again, Ok).map_err(|error| {
                 Probe::DiskRefusedRows.hit();
                 unusable(error)
@@ -212,7 +240,8 @@ impl Log {
 
     fn end_work_on(&mut self, number: u32) {
         let segment = &mut self.segments[number as usize];
-        segment.is_busy = false;
+        (segment.is_busy, segment.bytes) = (false, None);
+        self.busy -= 1;
         self.free.extend((segment.live == 0).then_some(number));
     }
 
@@ -228,21 +257,17 @@ impl Log {
     /// A record's value, if that is still in memory.
     #[inline]
     pub fn buffered(&self, place: u32) -> Option<&[u8]> {
-        let number = place / self.records;
-        self.segments[number as usize].is_busy.then_some(())?;
-        let open = self.open.iter().map(|(segment, bytes)| (*segment, bytes));
-        let mut all = open.chain(self.unwritten.iter().map(|it| (it.segment, &*it.bytes)));
-        let (_, bytes) = all.find(|&(segment, _)| segment == number)?;
+        let bytes = self.segments[(place / self.records) as usize].bytes.as_ref()?;
         Some(&bytes[(place % self.records) as usize * self.record_bytes..][HEADER_BYTES..self.record_bytes])
     }
 
     /// Asks for at least one record, of which none is [buffered](Self::buffered). Each has its place, its row and a name.
-    pub fn read(&self, mut wanted: Vec<(u32, u32, u32)>) -> Read {
+    pub fn read(&self, mut wanted: Vec<(u32, u32, u32)>, is_ahead: bool) -> Read {
         wanted.sort_unstable();
         let mut spans = Vec::from_iter(wanted.iter().map(|&(place, ..)| self.span(place)));
         spans.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
         wanted.iter_mut().for_each(|(place, ..)| *place = self.seed(*place));
-        Read { wanted, request: self.file.read(spans) }
+        Read { wanted, request: self.file.read(spans, is_ahead) }
     }
 
     /// Waits for a read, and gives each name with its value. It gives none for a row that is lost, and the volume then says so.
@@ -260,23 +285,38 @@ impl Log {
         }
     }
 
+    /// Whether the segments that lie idle could hold so many hundredths of all its live records, and few are free.
     fn has_garbage(&self, percent: usize) -> bool {
-        let used = (self.segments.len() - self.free.len()).saturating_sub(2 + MOST_UNWRITTEN);
-        self.free.len() <= MOST_UNWRITTEN && used * self.records as usize * 100 > self.live * percent
+        let idle = self.segments.len() - self.free.len() - self.busy;
+        self.free.len() <= self.most_in_flight() && idle * self.records as usize * 100 > self.live * percent
     }
 
-    /// Has a segment read if one is to be cleaned, and gives it once it has come or must be waited for.
+    fn begin_cleaning(&mut self) -> Option<()> {
+        let (count, records) = (self.segments.len(), self.records as usize);
+        let is_worth_it = |it: &Segment| {
+            !it.is_busy && it.live > 0 && it.live as usize * CLEANED_FROM_PERCENT < records * 100
+        };
+        let turn = (self.hand + 1..=self.hand + count).map(|at| at % count);
+        let found =
+            turn.filter(|&at| is_worth_it(&self.segments[at])).take(CANDIDATES).inspect(|&at| self.hand = at);
+        let number = found.min_by_key(|&at| self.segments[at].live)? as u32;
+        self.segments[number as usize].is_busy = true;
+        self.busy += 1;
+        let all = self.span(number * self.records).start..self.span((number + 1) * self.records - 1).end;
+        self.cleaning.push_back((number, self.file.read(Vec::from([all]), false)));
+        Some(())
+    }
+
+    /// Has segments read if any are to be cleaned, and gives one once it has come or must be waited for.
     pub fn next_to_clean(&mut self) -> Option<Cleaned> {
-        let is_sound = self.write_error.is_none() && self.volume.loss().is_none();
-        if self.cleaning.is_none() && is_sound && self.has_garbage(CLEANED_FROM_PERCENT) {
-            let idle = (0..).zip(&mut self.segments).filter(|(_, it)| !it.is_busy && it.live > 0);
-            let (number, emptiest) = idle.min_by_key(|(_, it)| it.live)?;
-            emptiest.is_busy = true;
-            let all = self.span(number * self.records).start..self.span((number + 1) * self.records - 1).end;
-            self.cleaning = Some((number, self.file.read(Vec::from([all]))));
-        }
-        let must_wait = self.cleaning.is_some() && self.has_garbage(MOST_PERCENT);
-        let (segment, request) = self.cleaning.take_if(|(_, request)| must_wait || request.is_done())?;
+        while self.cleaning.len() < self.most_in_flight()
+            && self.has_garbage(CLEANED_FROM_PERCENT)
+            && self.write_error.is_none()
+            && self.volume.loss().is_none()
+            && self.begin_cleaning().is_some()
+        {}
+        let must_wait = self.has_garbage(MOST_PERCENT);
+        let (segment, request) = self.cleaning.pop_front_if(|(_, request)| must_wait || request.is_done())?;
         Probe::RowLogCleaned.hit();
         let bytes = request.wait().inspect_err(|error| self.volume.note_loss(error)).unwrap_or_default();
         Some(Cleaned { segment, bytes })
@@ -289,9 +329,9 @@ impl Log {
         whole.map(|(place, (row, value))| (place, row as usize, value)).collect()
     }
 
-    /// The caller has released all of its records that it could find.
-    pub fn end_cleaning(&mut self, cleaned: Cleaned) {
-        if self.segments[cleaned.segment as usize].live > 0 {
+    /// The caller has released all of its records that it could find, but for so many that it has `left`.
+    pub fn end_cleaning(&mut self, cleaned: Cleaned, left: u32) {
+        if self.segments[cleaned.segment as usize].live > left {
             self.volume.note_loss("a row does not match its checksum");
         }
         self.end_work_on(cleaned.segment);

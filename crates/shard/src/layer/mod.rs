@@ -170,7 +170,7 @@ impl Layer {
         if let Some(log) = self.log.as_ref().filter(|_| !wanted.is_empty()) {
             Probe::RowsReadFromDisk.hit();
             self.loading_frames += wanted.len();
-            self.loads.push_back(log.read(wanted));
+            self.loads.push_back(log.read(wanted, true));
         }
         self.clean();
     }
@@ -215,20 +215,29 @@ impl Layer {
     fn clean(&mut self) {
         let Some(log) = &mut self.log else { return };
         while let Some(cleaned) = log.next_to_clean() {
+            let mut left = 0;
             for (place, row, value) in log.records_of(&cleaned) {
                 match self.index.get(row) {
                     Location::Log(own) if own == place => {
                         self.index.set(row, Location::Log(log.append(row, value)));
                     }
-                    // Any read of the record is ahead of the write that will replace it.
                     Location::Frame(frame) if self.frames.all[frame as usize].copy() == Some(place) => {
+                        // Rule: a record is not overwritten while it is being read.
+                        if self.frames.all[frame as usize].state == State::Loading {
+                            left += 1;
+                            continue;
+                        }
                         self.frames.all[frame as usize].take_copy();
                     }
                     _ => continue,
                 }
                 log.release(place);
             }
-            log.end_cleaning(cleaned);
+            log.end_cleaning(cleaned, left);
+            if left > 0 {
+                // It may be the only one that is worth cleaning, and would be chosen again and again.
+                break;
+            }
         }
     }
 
@@ -274,7 +283,7 @@ impl Layer {
         self.base.fill(self.dtype, run.clone(), &mut out[run_at * width..][..run.len() * width])?;
         let Some(log) = &self.log else { return Ok(()) };
         if !wanted.is_empty() {
-            log.finish(log.read(wanted), |at, value| {
+            log.finish(log.read(wanted, false), |at, value| {
                 value.inspect(|value| copy_row(&mut out[at as usize * width..][..width], value));
             });
         }

@@ -236,11 +236,11 @@ fn rows_that_are_read_ahead_need_no_further_request() {
     write(&mut shard, 1, UpdateKind::ScatterAssign, &all).unwrap();
     shard.keep_within(0);
     shard.keep_within(allowance(60));
-    let (before, _) = disk.requests();
+    let before = disk.requests();
     all[..24].chunks(6).for_each(|rows| shard.read_ahead(&ids(rows)));
-    assert_eq!(disk.requests().0, before + 4);
+    assert_eq!(disk.requests(), before + 4);
     shard.read_rows(version(1), &ids(&all[..24])).unwrap().unwrap();
-    assert_eq!(disk.requests().0, before + 4);
+    assert_eq!(disk.requests(), before + 4);
 }
 
 #[test]
@@ -284,4 +284,21 @@ fn a_reader_of_an_older_version_gets_the_shards_own_tensor() {
     assert!((1..4).map(version).all(|it| shard.read(it) == expected.read(it)));
     assert_eq!(Some(lent), expected.read(version(1)));
     assert!(shard.settle() && shard.value().tensor() == expected.value().tensor());
+}
+
+#[test]
+fn a_scan_of_an_aged_log_reads_whole_segments() {
+    const MANY: usize = 20_000;
+    let disk = FakeDisk::default();
+    let mut value = Value::on_disk(&Volume::new(Arc::new(disk.clone())), DType::I64, &[MANY], None).unwrap();
+    let scattered = (0..5 * MANY).map(|at| (at.pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % MANY);
+    let rows = Vec::from_iter(
+        scattered.chain((0..MANY).map(|at| at * 7919 % MANY)).map(|it| (it, it.to_le_bytes())),
+    );
+    value.put(rows.iter().map(|(row, bytes)| (*row, &bytes[..])));
+    value.assert_invariants();
+    let (before, mut out) = (disk.transfers(), vec![0; MANY / 8 * 8]);
+    value.copy(&crate::past::Wanted::Range(0..MANY / 8), &mut out).unwrap();
+    assert!(out.as_chunks().0.iter().map(|it| usize::from_le_bytes(*it)).eq(0..MANY / 8));
+    assert!(disk.transfers() - before < MANY / 8 / 3, "{}", disk.transfers() - before);
 }

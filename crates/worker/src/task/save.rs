@@ -27,6 +27,9 @@ const LEAST_PIECE_BYTES: usize = 4 << 20;
 /// The largest piece in which a save writes a shard.
 const MOST_PIECE_BYTES: usize = 32 << 20;
 
+/// A slice of a save of a shard on disk takes in about a band of its log, so that it reads each segment once.
+const SLICE_BYTES_ON_DISK: usize = 2 << 20;
+
 /// The buffers that a task keeps for its next save take no more than one part in this many of its memory.
 const SPARE_BUFFERS_SHARE: usize = 32;
 
@@ -265,7 +268,8 @@ impl Save {
             None => spare.take(like.dtype(), &[&[self.piece_rows], like.row_shape()].concat())?,
         };
         let run = self.runs.last_mut().expect("rows are left");
-        let count = SLICE_BYTES.div_ceil(self.row_bytes.max(8)).min(self.piece_rows - start).min(run.count);
+        let bytes = if like.is_on_disk() { SLICE_BYTES_ON_DISK } else { SLICE_BYTES };
+        let count = bytes.div_ceil(self.row_bytes.max(8)).min(self.piece_rows - start).min(run.count);
         let room = &mut piece.bytes_mut()[start * self.row_bytes..][..count * self.row_bytes];
         run.rows.start = if run.is_dense {
             let rows = run.rows.start..run.rows.start + count;
