@@ -6,6 +6,7 @@
 mod frame;
 mod link;
 mod mesh;
+mod pacer;
 mod stream;
 mod tls;
 
