@@ -34,8 +34,6 @@ use super::{AgentConfig, Forks, TICK, WorkerError, host, new_incarnation};
 const HEARTBEAT_TICKS: u64 = 5;
 /// An agent that has work asks the system about its sockets only this often.
 const LONGEST_WITHOUT_POLL: Duration = Duration::from_micros(100);
-/// How often an agent whose transfers are waiting looks whether its links have room.
-const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(1);
 /// The longest that an agent on a crowded host leaves unread what its steps are not waiting for. It is too short to count as a lag.
 const LONGEST_DEAFNESS: Duration = Duration::from_millis(8);
 
@@ -176,8 +174,7 @@ impl AgentProcess {
         self.delays.end_turn(now);
         let is_ready = self.agent.is_ready()
             || self.mesh.is_undrained()
-            || self.send_queues.is_ready(|peer| self.mesh.room(peer.0));
-        let wake = if self.send_queues.is_empty() { wake } else { wake.min(now + LOOK_FOR_ROOM_EVERY) };
+            || self.send_queues.is_ready(|peer| self.mesh.backlog(peer.0));
         let wake = if is_ready { now } else { self.children.prepare_to_sleep(now, wake).max(now) };
         events.clear();
         let mut woken_at = now;
@@ -386,7 +383,8 @@ impl AgentProcess {
                     self.report(report)
                 }
                 AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)) => {
-                    if let Some(transfer) = self.send_queues.admit(peer, transfer, self.mesh.room(peer.0)) {
+                    if let Some(transfer) = self.send_queues.admit(peer, transfer, self.mesh.backlog(peer.0))
+                    {
                         self.mesh.queue(peer.0, PeerMessage::Transfer(transfer));
                     }
                 }
@@ -403,14 +401,8 @@ impl AgentProcess {
                 }
             }
         }
-        if !self.send_queues.is_empty() {
-            self.mesh.look_for_room(Instant::now());
-        }
-        while let Some((peer, message)) =
-            self.send_queues.take_next(|peer| self.mesh.room(peer.0), |key| self.agent.is_live(key))
-        {
-            self.mesh.queue(peer.0, message);
-        }
+        let due = self.send_queues.take_due(|peer| self.mesh.backlog(peer.0), |key| self.agent.is_live(key));
+        due.into_iter().for_each(|(peer, message)| self.mesh.queue(peer.0, message));
         self.mesh.flush();
         self.children.flush(self.agent.is_shared());
         if !doomed.is_empty() {

@@ -1,9 +1,8 @@
-//! Decides which of an agent's transfers goes next, when its links have no room for all of them.
+//! Keeps large transfers from holding up everything else between two agents.
 //!
-//! A link carries its messages in order. So only a little is handed to it at a time, and the rest waits here. Workspaces take turns,
-//! and within one the oldest step goes first, to whichever peer, since later steps wait for it. A step's transfers keep the order of their
-//! program, which has the most urgent first. One that is larger than its link's room goes in fragments, and those of a cancelled step are dropped.
-//! Transfers are matched by step and edge, so it does no harm that they overtake each other.
+//! A link carries its messages in order. So only a little is handed to it at a time, and the rest waits here, where workspaces
+//! take turns and the transfers of a cancelled step can be dropped. A large transfer goes in fragments. Transfers are matched by
+//! step and edge, so it does no harm that other messages overtake them.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,27 +14,17 @@ use stepwise_tensor::{Result, Tensor};
 
 use crate::{FragmentHead, PeerMessage};
 
-/// The largest fragment of a transfer.
+/// Nothing more is handed to a link that has this much to send. A larger transfer goes in fragments.
+const WINDOW_BYTES: usize = 8 << 20;
+/// The size of one fragment of a large transfer, and of a workspace's turn on a busy link.
 const FRAGMENT_BYTES: usize = 1 << 20;
-/// A link that has less room than this takes only what fits whole. One that has more takes this much beyond its room, to save a fragment.
-const LEAST_FRAGMENT_BYTES: usize = 64 << 10;
 
-/// One workspace's transfers to one peer, by their steps and then by when they were made.
-type Queue = BTreeMap<(StepKey, u64), Outgoing>;
-
-/// The transfers that wait for links. Each method is told how many bytes a link has room for.
+/// The transfers that wait for each peer's link, by workspace, in the order of the workspaces' turns.
 #[derive(Default)]
-pub struct SendQueues {
-    /// In the order of the workspaces' turns.
-    turns: VecDeque<(WorkspaceId, BTreeMap<MachineId, Queue>)>,
-    /// What has been sent in the current turn.
-    turn_bytes: usize,
-    count: u64,
-}
+pub struct SendQueues(BTreeMap<MachineId, VecDeque<(WorkspaceId, VecDeque<Outgoing>)>>);
 
 struct Outgoing {
     transfer: Transfer,
-    bytes: usize,
     sent_bytes: usize,
 }
 
@@ -43,89 +32,73 @@ fn bytes_of(tensors: &[Tensor]) -> usize {
     tensors.iter().map(|tensor| tensor.bytes().len()).sum()
 }
 
-/// The peer that the most urgent of the transfers that can go now is for.
-fn most_urgent(queues: &BTreeMap<MachineId, Queue>, room: &impl Fn(MachineId) -> usize) -> Option<MachineId> {
-    let head = |(&peer, queue): (&MachineId, &Queue)| {
-        let (&place, outgoing) = queue.first_key_value()?;
-        (room(peer) >= (outgoing.bytes - outgoing.sent_bytes).clamp(1, LEAST_FRAGMENT_BYTES))
-            .then_some((place, peer))
-    };
-    queues.iter().filter_map(head).min().map(|(_, peer)| peer)
-}
-
 impl SendQueues {
-    /// Gives a transfer back if it may go at once. Otherwise it waits here.
-    pub fn admit(&mut self, peer: MachineId, transfer: Transfer, room: usize) -> Option<Transfer> {
-        let (key, bytes) = (transfer.key, bytes_of(&transfer.tensors));
-        if bytes < room && (self.turns.is_empty() || bytes < LEAST_FRAGMENT_BYTES) {
+    /// Gives a transfer back if it may go at once, to a link that has `backlog` bytes to send. Otherwise it waits here.
+    pub fn admit(&mut self, peer: MachineId, transfer: Transfer, backlog: usize) -> Option<Transfer> {
+        if backlog < WINDOW_BYTES
+            && bytes_of(&transfer.tensors) <= WINDOW_BYTES
+            && !self.0.contains_key(&peer)
+        {
             return Some(transfer);
         }
-        let at = self.turns.iter().position(|(other, _)| *other == key.workspace).unwrap_or_else(|| {
-            self.turns.push_front((key.workspace, BTreeMap::new()));
-            0
-        });
-        self.count += 1;
-        let queue = self.turns[at].1.entry(peer).or_default();
-        queue.insert((key, self.count), Outgoing { transfer, bytes, sent_bytes: 0 });
+        let (workspace, turns) = (transfer.key.workspace, self.0.entry(peer).or_default());
+        let outgoing = Outgoing { transfer, sent_bytes: 0 };
+        match turns.iter_mut().find(|(other, _)| *other == workspace) {
+            Some((_, queue)) => queue.push_back(outgoing),
+            None => turns.push_front((workspace, [outgoing].into())),
+        }
         None
     }
 
-    /// Whether no transfer is waiting.
-    pub fn is_empty(&self) -> bool {
-        self.turns.is_empty()
+    /// Whether [`Self::take_due`] has anything to give.
+    pub fn is_ready(&self, backlog: impl Fn(MachineId) -> usize) -> bool {
+        self.0.keys().any(|&peer| backlog(peer) < WINDOW_BYTES)
     }
 
-    /// Whether any can go now.
-    pub fn is_ready(&self, room: impl Fn(MachineId) -> usize) -> bool {
-        self.turns.iter().any(|(_, queues)| most_urgent(queues, &room).is_some())
-    }
-
-    /// Takes the next message that there is room for, and drops the transfers of ended steps that it comes to.
-    pub fn take_next(
+    /// Takes what there is room for on the links, and drops the transfers of steps that have ended.
+    pub fn take_due(
         &mut self,
-        room: impl Fn(MachineId) -> usize,
+        backlog: impl Fn(MachineId) -> usize,
         is_live: impl Fn(StepKey) -> bool,
-    ) -> Option<(MachineId, PeerMessage)> {
-        loop {
-            let mut turns = self.turns.iter().enumerate();
-            let (at, peer) = turns.find_map(|(at, (_, queues))| Some((at, most_urgent(queues, &room)?)))?;
-            let queues = &mut self.turns[at].1;
-            let queue = queues.get_mut(&peer).expect("it was just found");
-            let (place, outgoing) = queue.pop_first().expect("no queue is empty");
-            let (message, bytes, rest) = match is_live(place.0).then(|| outgoing.split(room(peer))) {
-                Some((message, bytes, rest)) => (Some(message), bytes, rest),
-                None => (None, 0, None),
-            };
-            queue.extend(rest.map(|rest| (place, rest)));
-            if queue.is_empty() {
-                queues.remove(&peer);
+    ) -> Vec<(MachineId, PeerMessage)> {
+        let mut due = Vec::new();
+        self.0.retain(|&peer, turns| {
+            let mut handed = backlog(peer);
+            while handed < WINDOW_BYTES
+                && let Some((workspace, mut queue)) = turns.pop_front()
+            {
+                let turn_end = handed + FRAGMENT_BYTES;
+                while handed < turn_end
+                    && let Some(outgoing) = queue.pop_front()
+                {
+                    if is_live(outgoing.transfer.key) {
+                        let (message, bytes, rest) = outgoing.split();
+                        handed += bytes;
+                        due.push((peer, message));
+                        rest.into_iter().for_each(|rest| queue.push_front(rest));
+                    }
+                }
+                turns.extend((!queue.is_empty()).then_some((workspace, queue)));
             }
-            self.turn_bytes += bytes;
-            if queues.is_empty() || self.turn_bytes >= FRAGMENT_BYTES {
-                let turn = self.turns.remove(at).filter(|(_, queues)| !queues.is_empty());
-                self.turns.extend(turn);
-                self.turn_bytes = 0;
-            }
-            if let Some(message) = message {
-                return Some((peer, message));
-            }
-        }
+            !turns.is_empty()
+        });
+        due
     }
 }
 
 impl Outgoing {
     /// The next message, its size, and what is left to send after it.
-    fn split(self, room: usize) -> (PeerMessage, usize, Option<Self>) {
+    fn split(self) -> (PeerMessage, usize, Option<Self>) {
         let (Transfer { key, edge, tensors }, start) = (&self.transfer, self.sent_bytes);
-        let (total, room) = (self.bytes, room.max(LEAST_FRAGMENT_BYTES));
-        if start == 0 && total <= room + LEAST_FRAGMENT_BYTES {
+        let total = bytes_of(tensors);
+        if total <= WINDOW_BYTES {
             return (PeerMessage::Transfer(self.transfer), total, None);
         }
         let (mut slices, mut offset) = (Vec::new(), 0);
         for tensor in tensors {
             let element =
                 |byte: usize| (byte.saturating_sub(offset) / tensor.dtype().size()).min(tensor.len());
-            let elements = element(start)..element(start + room.min(FRAGMENT_BYTES));
+            let elements = element(start)..element(start + FRAGMENT_BYTES);
             if !elements.is_empty() {
                 slices.push(tensor.reshaped(&[tensor.len()]).expect("it has that many").slice_rows(elements));
             }
@@ -139,22 +112,17 @@ impl Outgoing {
     }
 }
 
-/// The transfers of which some fragments have come, each with how many bytes those held. Two peers may send the same one.
+/// The transfers of which some fragments have come, each with how many bytes those held.
 #[derive(Default)]
-pub(crate) struct Reassembly(BTreeMap<(StepKey, EdgeId, MachineId), (Vec<Tensor>, usize)>);
+pub(crate) struct Reassembly(BTreeMap<(StepKey, EdgeId), (Vec<Tensor>, usize)>);
 
 impl Reassembly {
     /// Gives the transfer if this fragment completes it. It fails if there is no memory for the transfer.
     ///
     /// Rule: after a gap, which a broken link can leave, the transfer is never delivered.
-    pub fn add(
-        &mut self,
-        peer: MachineId,
-        head: FragmentHead,
-        slices: &[Tensor],
-    ) -> Result<Option<Transfer>> {
+    pub fn add(&mut self, head: FragmentHead, slices: &[Tensor]) -> Result<Option<Transfer>> {
         let FragmentHead { key, edge, start, types } = head;
-        let mut tensors = match self.0.remove(&(key, edge, peer)) {
+        let mut tensors = match self.0.remove(&(key, edge)) {
             Some((tensors, filled)) if filled == start => tensors,
             _ if start > 0 => return Ok(None),
             _ => types.iter().map(|(dtype, shape)| Tensor::scratch(*dtype, shape)).collect::<Result<_>>()?,
@@ -171,12 +139,12 @@ impl Reassembly {
         if Probe::TransferReassembled.hit_if(filled == offset) {
             return Ok(Some(Transfer { key, edge, tensors }));
         }
-        self.0.insert((key, edge, peer), (tensors, filled));
+        self.0.insert((key, edge), (tensors, filled));
         Ok(None)
     }
 
     pub fn keep_only(&mut self, is_live: impl Fn(StepKey) -> bool) {
-        self.0.retain(|&(key, ..), _| is_live(key));
+        self.0.retain(|&(key, _), _| is_live(key));
     }
 }
 
@@ -187,7 +155,6 @@ mod tests {
     use super::*;
 
     const PEER: MachineId = MachineId(1);
-    const ROOM: usize = 8 << 20;
 
     /// Its tensors have odd lengths and different types, so that fragments end in awkward places.
     fn transfer(workspace: u32, elements: usize) -> Transfer {
@@ -204,16 +171,14 @@ mod tests {
 
     /// Sends everything over a link that loses the message at one position, and gives the transfers that arrive.
     fn deliver(queues: &mut SendQueues, lost: Option<usize>) -> Vec<Transfer> {
-        let mut messages = Vec::from_iter(std::iter::from_fn(|| queues.take_next(|_| ROOM, |_| true)));
+        let (mut messages, mut reassembly) = (Vec::new(), Reassembly::default());
+        while queues.is_ready(|_| 0) {
+            messages.extend(queues.take_due(|_| 0, |_| true));
+        }
         lost.into_iter().for_each(|position| drop(messages.remove(position)));
-        arrivals(messages)
-    }
-
-    fn arrivals(messages: Vec<(MachineId, PeerMessage)>) -> Vec<Transfer> {
-        let mut reassembly = Reassembly::default();
-        let arrive = |(peer, message)| match message {
+        let arrive = |(_, message)| match message {
             PeerMessage::Transfer(transfer) => Some(transfer),
-            PeerMessage::Fragment(head, slices) => reassembly.add(peer, *head, &slices).unwrap(),
+            PeerMessage::Fragment(head, slices) => reassembly.add(*head, &slices).unwrap(),
             other => unreachable!("{other:?} was not queued"),
         };
         messages.into_iter().filter_map(arrive).collect()
@@ -222,8 +187,8 @@ mod tests {
     #[test]
     fn a_large_transfer_arrives_whole_and_after_a_later_small_one() {
         let (mut queues, large, small) = (SendQueues::default(), transfer(0, 1_000_003), transfer(1, 5));
-        assert!(queues.admit(PEER, small.clone(), ROOM).is_some());
-        assert!(queues.admit(PEER, large.clone(), ROOM).or(queues.admit(PEER, small.clone(), 0)).is_none());
+        assert!(queues.admit(PEER, small.clone(), 0).is_some());
+        assert!(queues.admit(PEER, large.clone(), 0).or(queues.admit(PEER, small.clone(), 0)).is_none());
         assert!(deliver(&mut queues, None) == [small, large]);
     }
 
@@ -240,40 +205,8 @@ mod tests {
     fn the_rest_of_a_cancelled_transfer_is_not_sent() {
         let mut queues = SendQueues::default();
         queues.admit(PEER, transfer(0, 1_000_003), 0);
-        assert!(queues.take_next(|_| 0, |_| true).is_none());
-        assert!(queues.take_next(|_| ROOM, |_| true).is_some());
-        assert!(queues.take_next(|_| ROOM, |_| false).is_none() && queues.is_empty());
-    }
-
-    #[test]
-    fn an_older_step_overtakes_on_any_link_that_has_room() {
-        let (mut queues, older) = (SendQueues::default(), transfer(0, 50_001));
-        let newer = Transfer { key: StepKey { ticket: Ticket(2), ..older.key }, ..older.clone() };
-        let mut messages = Vec::new();
-        queues.admit(PEER, newer.clone(), 0);
-        messages.extend(queues.take_next(|_| 70_001, |_| true));
-        [MachineId(3), MachineId(2), PEER]
-            .map(|peer| queues.admit(peer, older.clone(), ROOM))
-            .iter()
-            .for_each(|it| assert!(it.is_none()));
-        let room = |peer| if peer == MachineId(3) { 0 } else { 70_001 };
-        messages.extend(std::iter::from_fn(|| queues.take_next(room, |_| true)));
-        let mut peers = Vec::from_iter(messages.iter().map(|(peer, _)| peer.0));
-        peers.dedup();
-        assert!(peers == [1, 2, 1] && !queues.is_empty());
-        assert!(arrivals(messages) == [older.clone(), older, newer]);
-    }
-
-    #[test]
-    fn the_fragments_of_two_senders_of_one_transfer_do_not_mix() {
-        let (mut queues, sent) = (SendQueues::default(), transfer(0, 50_001));
-        [1, 2].into_iter().for_each(|peer| _ = queues.admit(MachineId(peer), sent.clone(), 0));
-        let mut next = |turn: usize| {
-            queues.take_next(
-                |peer| if peer.index() == 1 + turn % 2 { 70_000 + 9_000 * peer.index() } else { 0 },
-                |_| true,
-            )
-        };
-        assert!(arrivals((0..100).filter_map(&mut next).collect()) == [sent.clone(), sent]);
+        assert!(queues.take_due(|_| WINDOW_BYTES, |_| true).is_empty());
+        assert!(!queues.take_due(|_| 0, |_| true).is_empty());
+        assert!(queues.take_due(|_| 0, |_| false).is_empty() && !queues.is_ready(|_| 0));
     }
 }

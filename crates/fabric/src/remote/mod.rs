@@ -6,7 +6,6 @@
 mod frame;
 mod link;
 mod mesh;
-mod pacer;
 mod stream;
 mod tls;
 

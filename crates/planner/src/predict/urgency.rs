@@ -2,13 +2,12 @@
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::Pure;
-use stepwise_program::{Action, Place, Register, ShardRef};
+use stepwise_program::Action;
 
 use crate::Costs;
 use crate::net::{Net, Work};
 
 /// The positions of the work, by the time along the longest path from its start to the end of the step, the longest first.
-/// In a step with large tensors, paths go on through what it writes to the end of the next.
 ///
 /// Nothing is more urgent than what it needs, and equals keep their order, so each still follows that.
 pub(crate) fn by_urgency(net: &Net, costs: &Costs) -> Vec<u32> {
@@ -22,70 +21,28 @@ pub(crate) fn by_urgency(net: &Net, costs: &Costs) -> Vec<u32> {
     {
         *arriving.entry((work.node, work.place)).or_default() += net.bytes(work.outputs());
     }
-    let own = |work: &Work| match work.action {
-        Some(_) => work.seconds,
-        None if !is_remote(work) => costs.local_hop(),
-        None => costs
-            .remote_hop(arriving.get(&(work.node, work.place)).copied().unwrap_or(net.bytes(work.outputs()))),
+    let mut remaining = vec![0.0f64; net.wires.len()];
+    let from_start = |work: &Work| {
+        let own = match work.action {
+            Some(_) => work.seconds,
+            None if !is_remote(work) => costs.local_hop(),
+            None => costs.remote_hop(
+                arriving.get(&(work.node, work.place)).copied().unwrap_or(net.bytes(work.outputs())),
+            ),
+        };
+        let total = own + work.outputs().map(|wire| remaining[wire.index()]).fold(0.0, f64::max);
+        work.needs().for_each(|wire| remaining[wire.index()] = remaining[wire.index()].max(total));
+        total
     };
-    let mut seconds = longest_paths(net, own);
-    if !net.large_nodes.is_empty() {
-        // Large tensors queue for their links, so what the next step needs first should be made first.
-        let mut awaited = FxHashMap::<State, f64>::default();
-        for (work, &seconds) in net.work.iter().zip(&seconds) {
-            State::read_by(work).into_iter().for_each(|state| {
-                let longest = awaited.entry(state).or_default();
-                *longest = longest.max(seconds);
-            });
-        }
-        let after = |work: &Work| State::written_by(work).and_then(|it| awaited.get(&it).copied());
-        seconds = longest_paths(net, |work| own(work) + after(work).unwrap_or(0.0));
-    }
-    let mut urgency = Vec::from_iter(seconds.into_iter().zip(0u32..));
+    let mut urgency: Vec<_> =
+        net.work.iter().rev().map(from_start).zip((0..net.work.len() as u32).rev()).collect();
+    urgency.reverse();
     urgency.sort_by(|a, b| b.0.total_cmp(&a.0));
     let mut order = Vec::from_iter(urgency.into_iter().map(|(_, position)| position));
     if !net.large_nodes.is_empty() {
         pass_on_at_once(net, &mut order);
     }
     order
-}
-
-/// For each piece of work, the time along the longest path from its start, given each one's own.
-fn longest_paths(net: &Net, own: impl Fn(&Work) -> f64) -> Vec<f64> {
-    let mut remaining = vec![0.0f64; net.wires.len()];
-    let from_start = |work: &Work| {
-        let total = own(work) + work.outputs().map(|wire| remaining[wire.index()]).fold(0.0, f64::max);
-        work.needs().for_each(|wire| remaining[wire.index()] = remaining[wire.index()].max(total));
-        total
-    };
-    let mut seconds = Vec::from_iter(net.work.iter().rev().map(from_start));
-    seconds.reverse();
-    seconds
-}
-
-/// What one step leaves for the next.
-#[derive(PartialEq, Eq, Hash)]
-enum State {
-    Shard(ShardRef),
-    Register(Place, Register),
-}
-
-impl State {
-    fn read_by(work: &Work) -> Option<Self> {
-        match *work.action.as_ref()? {
-            Action::Recall { register, steps_back: 1 } => Some(Self::Register(work.place, register)),
-            Action::Read(shard) | Action::ReadRows(shard) => Some(Self::Shard(shard)),
-            _ => None,
-        }
-    }
-
-    fn written_by(work: &Work) -> Option<Self> {
-        match *work.action.as_ref()? {
-            Action::Keep(register) => Some(Self::Register(work.place, register)),
-            Action::Write(shard, _) => Some(Self::Shard(shard)),
-            _ => None,
-        }
-    }
 }
 
 /// Has each large tensor summed and sent as soon as it is made, so that links and other tasks are busy while the rest are made.
