@@ -112,17 +112,22 @@ impl Outgoing {
     }
 }
 
-/// The transfers of which some fragments have come, each with how many bytes those held.
+/// The transfers of which some fragments have come, each with how many bytes those held. Two peers may send the same one.
 #[derive(Default)]
-pub(crate) struct Reassembly(BTreeMap<(StepKey, EdgeId), (Vec<Tensor>, usize)>);
+pub(crate) struct Reassembly(BTreeMap<(StepKey, EdgeId, MachineId), (Vec<Tensor>, usize)>);
 
 impl Reassembly {
     /// Gives the transfer if this fragment completes it. It fails if there is no memory for the transfer.
     ///
     /// Rule: after a gap, which a broken link can leave, the transfer is never delivered.
-    pub fn add(&mut self, head: FragmentHead, slices: &[Tensor]) -> Result<Option<Transfer>> {
+    pub fn add(
+        &mut self,
+        peer: MachineId,
+        head: FragmentHead,
+        slices: &[Tensor],
+    ) -> Result<Option<Transfer>> {
         let FragmentHead { key, edge, start, types } = head;
-        let mut tensors = match self.0.remove(&(key, edge)) {
+        let mut tensors = match self.0.remove(&(key, edge, peer)) {
             Some((tensors, filled)) if filled == start => tensors,
             _ if start > 0 => return Ok(None),
             _ => types.iter().map(|(dtype, shape)| Tensor::scratch(*dtype, shape)).collect::<Result<_>>()?,
@@ -139,12 +144,12 @@ impl Reassembly {
         if Probe::TransferReassembled.hit_if(filled == offset) {
             return Ok(Some(Transfer { key, edge, tensors }));
         }
-        self.0.insert((key, edge), (tensors, filled));
+        self.0.insert((key, edge, peer), (tensors, filled));
         Ok(None)
     }
 
     pub fn keep_only(&mut self, is_live: impl Fn(StepKey) -> bool) {
-        self.0.retain(|&(key, _), _| is_live(key));
+        self.0.retain(|&(key, ..), _| is_live(key));
     }
 }
 
@@ -176,9 +181,9 @@ mod tests {
             messages.extend(queues.take_due(|_| 0, |_| true));
         }
         lost.into_iter().for_each(|position| drop(messages.remove(position)));
-        let arrive = |(_, message)| match message {
+        let arrive = |(peer, message)| match message {
             PeerMessage::Transfer(transfer) => Some(transfer),
-            PeerMessage::Fragment(head, slices) => reassembly.add(*head, &slices).unwrap(),
+            PeerMessage::Fragment(head, slices) => reassembly.add(peer, *head, &slices).unwrap(),
             other => unreachable!("{other:?} was not queued"),
         };
         messages.into_iter().filter_map(arrive).collect()
@@ -199,6 +204,13 @@ mod tests {
             queues.admit(PEER, transfer(0, 1_000_003), 0);
             assert!(deliver(&mut queues, Some(lost)).is_empty());
         }
+    }
+
+    #[test]
+    fn the_fragments_of_two_senders_of_one_transfer_do_not_mix() {
+        let (mut queues, sent) = (SendQueues::default(), transfer(0, 1_000_003));
+        [1, 2].into_iter().for_each(|peer| _ = queues.admit(MachineId(peer), sent.clone(), 0));
+        assert!(deliver(&mut queues, None) == [sent.clone(), sent]);
     }
 
     #[test]

@@ -336,7 +336,7 @@ impl Agent {
             PeerMessage::Transfer(transfer) => self.deliver(Some(peer), transfer),
             PeerMessage::Fragment(head, tensors) if self.executor.is_live(head.key) => {
                 let key = head.key;
-                match self.reassembly.add(*head, &tensors) {
+                match self.reassembly.add(peer, *head, &tensors) {
                     Ok(whole) => whole.into_iter().for_each(|transfer| self.deliver(Some(peer), transfer)),
                     Err(error) => {
                         let failure = Failure::new(NodeId(u32::MAX), error);
