@@ -53,11 +53,12 @@ calm step's arithmetic in place of 2.
 
 ## A parameter machine behind a thin link
 
-Its shards now leave once steps have lost 4 s to it, by the flaw that already evacuates failing links. That alone left the test at 8 times the calm step, for three reasons that we had not foreseen.
+Its shards now leave once steps have lost 4 s to it, by the flaw that already evacuates failing links. That alone left the test at 8 times the calm step, for four reasons that we had not foreseen.
 
 1. A change of plan made the slow pace the usual one. The lag was then short beside a step, so the machine was excused and taken back before anything had moved.
 2. A window of 16 steps took 5 s, and each change of plan began a new one. A window now ends early if the pace has collapsed.
 3. A new copy gives way to steps, and these filled the link. It now does not.
+4. Its passes went on until they stopped shrinking: 18 MB in 28 s, for a shard that the link alone carries in under 3. A round of under 10 s is now followed by the last pass.
 
 An idle link is prompt however thin it is, so the machine would have got its shards back after 15 s. It is now sent 128 KiB first, beside another machine. That also keeps a compute machine from coming and going.
 

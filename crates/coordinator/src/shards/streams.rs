@@ -20,13 +20,15 @@ use crate::context::Context;
 
 /// After a round of passes as short as this, the next is the last.
 const SHORT_ROUND: Duration = Duration::from_millis(200);
+/// The same for shards on a machine that holds steps up, which lose about as much by another round as by the pause.
+const SHORT_URGENT_ROUND: Duration = Duration::from_secs(10);
 /// How long a round waits for the passes of shards that are in less danger than some other.
 const SAFER_AWAITED: Duration = Duration::from_millis(500);
 /// How long a missing copy that is ready waits for the passes of others.
 const EQUALS_AWAITED: Duration = Duration::from_secs(10);
 /// How long running writers are left to commit before the last pass. One that takes longer may never end.
 const LONGEST_SETTLING: Duration = Duration::from_secs(5);
-/// The same, while a shard's every copy is on a machine that has been given notice.
+/// The same, while a shard's every copy is on a machine that has been given notice, or that holds those writers up.
 const LONGEST_SETTLING_ON_NOTICE: Duration = Duration::from_secs(1);
 /// The most streams that a workspace has open at once. Each takes a plan on two agents, and the leader often goes through them all.
 const MOST_STREAMS: usize = 1024;
@@ -347,6 +349,7 @@ impl Shards {
         if !self.streams.is_round_over(cx.now) {
             return None;
         }
+        let is_urgent = self.streams.foremost().all(|stream| cx.health.holds_steps_up(stream.from.machine));
         if let Phase::Copying(began, before) = self.streams.phase {
             let took = cx.now - began;
             self.streams.open.values_mut().for_each(|stream| stream.is_in_round &= stream.pass.is_none());
@@ -355,7 +358,8 @@ impl Shards {
                 return None;
             }
             // If rounds have stopped shrinking, the pause will never be shorter than now.
-            if took > SHORT_ROUND && before.is_none_or(|before| 4 * took < 3 * before) {
+            let short = if is_urgent { SHORT_URGENT_ROUND } else { SHORT_ROUND };
+            if took > short && before.is_none_or(|before| 4 * took < 3 * before) {
                 self.begin_round(cx, Phase::Copying(cx.now, Some(took)));
                 return None;
             }
@@ -370,7 +374,8 @@ impl Shards {
             self.states.is_held(shard, at.from) && !self.aborting.contains_key(&at.from.machine)
         });
         let is_doomed = self.streams.foremost().any(|stream| stream.danger == Danger::Doomed);
-        let longest_settling = if is_doomed { LONGEST_SETTLING_ON_NOTICE } else { LONGEST_SETTLING };
+        let longest_settling =
+            if is_doomed || is_urgent { LONGEST_SETTLING_ON_NOTICE } else { LONGEST_SETTLING };
         match self.streams.phase {
             Phase::Sealing => {
                 let is_for_drain = self.are_streams_for_drain(cx);
