@@ -41,6 +41,7 @@ We first took two samples of half a second as enough. On a busy box a core is fa
 | **Keep the precedent's form and width, and choose only machines and shares** | Chosen: one draft and two forecasts |
 
 A machine that has replicas counts as half as late as it is, and keeps the same replicas, so a recast moves only those of the machines that leave. It must promise 5%, and is on trial like any plan.
+A replica that moves [reads its window again](windows-from-a-bucket.md), so with a bucket they move for lateness only every 40 s. That is reasoned, and was not timed.
 
 Before, a new plan stopped all launches until every machine had installed it. Steps are now launched on the *outgoing* plan meanwhile. Anything that would have a plan looked at again abandons it.
 Reading that code showed that a machine which only a retired plan used was never suspected, and held steps up for the whole 3 s.

@@ -76,6 +76,12 @@ impl Compiled {
         self.step.graph.nodes().iter().any(|node| matches!(node.op, Op::Pure(Pure::ReadBatch(_))))
     }
 
+    pub fn reads_a_bucket(&self) -> bool {
+        let is_one =
+            |op: &Op| matches!(op, Op::Pure(Pure::ReadBatch(it)) if it.dataset.folder.starts_with("s3://"));
+        self.step.graph.nodes().iter().any(|node| is_one(&node.op))
+    }
+
     /// Whether every run of it makes tensors of the same sizes, so that no batch can be blamed for its needing too much.
     pub fn has_fixed_sizes(&self) -> bool {
         self.step.graph.nodes().iter().all(|node| {

@@ -305,6 +305,10 @@ impl Plans {
         let is_same =
             |old: &Layout| old.plan.root == layout.plan.root && old.plan.machines == layout.plan.machines;
         let is_same = entry.layout.as_ref().is_some_and(is_same);
+        let moves_replicas = |old: &Layout| old.plan.precedent.spreads != layout.plan.precedent.spreads;
+        if entry.layout.as_ref().is_some_and(moves_replicas) && entry.compiled.reads_a_bucket() {
+            entry.tuning.recasts.note_windows_lost(cx.now);
+        }
         let old = entry.layout.take().filter(|_| is_for_speed && !is_same);
         entry.tuning.begin_trial(old, is_recast);
         entry.tuning.forecast_seconds = layout.plan.forecast.seconds;

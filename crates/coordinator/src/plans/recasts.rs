@@ -16,6 +16,8 @@ use crate::health::Penalty;
 const EVERY: Duration = Duration::from_secs(2);
 /// That time doubles with each recast that finds nothing better, up to this many times.
 const MOST_DOUBLINGS: u32 = 2;
+/// A replica that moves must read its rows again, which from a bucket stops the job for about a second. Lateness then waits this long.
+const EVERY_BESIDE_A_BUCKET: Duration = Duration::from_secs(40);
 /// It takes a change in some machine's lateness of this share of a step.
 const NOTABLE_SHARE: f64 = 0.02;
 /// After a recast, none is begun for this many times as long as it took.
@@ -114,10 +116,15 @@ impl Recasts {
         self.due_at = self.due_at.max(now + EVERY * (1 << self.futile));
     }
 
+    /// Notes that replicas which read from a bucket have changed tasks.
+    pub fn note_windows_lost(&mut self, now: Duration) {
+        self.due_at = self.due_at.max(now + EVERY_BESIDE_A_BUCKET);
+    }
+
     /// Notes whether a recast plan has proved slower than the one before. Hosts drift, so only failures in a row add up.
     pub fn end_trial(&mut self, was_slower: bool, now: Duration) {
         if was_slower {
-            self.due_at = self.penalty.impose(now);
+            self.due_at = self.due_at.max(self.penalty.impose(now));
         } else {
             self.penalty = Penalty::default();
         }
