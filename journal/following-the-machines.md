@@ -60,6 +60,7 @@ Its shards now leave once steps have lost 4 s to it, by the flaw that already ev
 2. A window of 16 steps took 5 s, and each change of plan began a new one. A window now ends early if the pace has collapsed.
 3. A new copy gives way to steps, and these filled the link. It now does not.
 4. Its passes went on until they stopped shrinking: 18 MB in 28 s, for a shard that the link alone carries in under 3. A round of under 10 s is now followed by the last pass.
+   That was still 24 s, since TCP left the copy a fifth of the link. So steps that are at under 1/3.5 of their pace now wait for it, for 8 s at most.
 
 An idle link is prompt however thin it is, so the machine would have got its shards back after 15 s. It is now sent 128 KiB first, beside another machine. That also keeps a compute machine from coming and going.
 

@@ -152,6 +152,11 @@ impl Health {
         self.trials.calls_for_a_move(Subject::Machine(machine))
     }
 
+    /// Whether it also has them at a small fraction of their usual pace, so that they lose little by a pause.
+    pub fn has_collapsed_steps(&self, machine: MachineId) -> bool {
+        self.holds_steps_up(machine) && self.trials.has_collapsed_steps(Subject::Machine(machine))
+    }
+
     /// Whether a machine is too slow even for standbys, which every commit waits for.
     pub fn is_crawling(&self, machine: MachineId) -> bool {
         self.stragglers.is_crawling(machine)

@@ -17,6 +17,8 @@ use crate::planner::Fingerprint;
 const WINDOWS_KEPT: usize = 64;
 /// Steps have slowed if they take this many times as long as is usual.
 const SLOWED: f64 = 1.4;
+/// They have collapsed if they take this many times as long.
+const COLLAPSED: f64 = 3.5;
 /// A lag matters to steps that take no more than this many times as long.
 pub const MOST_LAGS_A_STEP: f64 = 5.0;
 /// A remedy that can do harm is tried once steps have lost this much time, in windows that were all slow.
@@ -88,6 +90,7 @@ struct Case {
     has_taken_over: bool,
     has_slowed_steps: bool,
     is_worth_a_move: bool,
+    has_collapsed_steps: bool,
     has_failed_trial: bool,
 }
 
@@ -130,6 +133,11 @@ impl Trials {
     /// Whether they have lost enough to justify moving its shards, and have not done worse for that.
     pub fn calls_for_a_move(&self, subject: Subject) -> bool {
         self.cases.get(&subject).is_some_and(|case| case.is_worth_a_move)
+    }
+
+    /// Whether the last window of steps beside it took several times as long as is usual.
+    pub fn has_collapsed_steps(&self, subject: Subject) -> bool {
+        self.cases.get(&subject).is_some_and(|case| case.has_collapsed_steps)
     }
 
     /// Whether steps have been found to do better without the remedy.
@@ -224,6 +232,7 @@ impl Trials {
             has_taken_over: taken_over_at.is_some(),
             has_slowed_steps: false,
             is_worth_a_move: false,
+            has_collapsed_steps: false,
             has_failed_trial: false,
         }
     }
@@ -242,6 +251,7 @@ impl Case {
         let has_slowed = does_lag_matter && sample.seconds > SLOWED * usual && 2.0 * excess >= lag;
         account.lost_seconds =
             if has_slowed { account.lost_seconds + excess * f64::from(sample.steps) } else { 0.0 };
+        self.has_collapsed_steps = usual > 0.0 && sample.seconds > COLLAPSED * usual;
         // A hand-over that has just become due goes first.
         self.is_worth_a_move |=
             account.lost_seconds >= COST_OF_A_MOVE.as_secs_f64() && !matches!(self.stage, Stage::Watched);

@@ -40,6 +40,12 @@ pub(super) enum News {
     HeldUp,
 }
 
+/// No new plan can leave such a machine, and each would only put off the remedies that wait for a measured pace.
+fn only_holds_shards(Plan { precedent, .. }: &Plan, machine: MachineId) -> bool {
+    precedent.homes.iter().flatten().any(|task| task.machine == machine)
+        && precedent.spreads.iter().flat_map(|(_, spread)| spread).all(|task| task.machine != machine)
+}
+
 /// A line for each of the first few machines that were slow when the planner was asked for this plan.
 pub(super) fn explain_shares(cx: &Context, recasts: &Recasts, plan: &Plan) -> String {
     let slow =
@@ -81,7 +87,8 @@ impl Recasts {
             let is_late = is_used && now.is_late();
             let is_new = !then.is_late() || now.lateness > 2.0 * then.lateness;
             let hardly_runs = || (is_new || has_new_stutter) && cx.health.is_stuttering(machine, cx.now);
-            if is_late && measured.is_some_and(|it| is_new && 2.0 * now.lateness >= it || hardly_runs()) {
+            let holds_up = |usual| is_new && 2.0 * now.lateness >= usual || hardly_runs();
+            if is_late && measured.is_some_and(holds_up) && !only_holds_shards(plan, machine) {
                 News::HeldUp
             } else if is_late && is_new && now.outweighs(seconds / plan.machines.len() as f64) {
                 News::Late

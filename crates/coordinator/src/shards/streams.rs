@@ -22,6 +22,10 @@ use crate::context::Context;
 const SHORT_ROUND: Duration = Duration::from_millis(200);
 /// The same for shards on a machine that holds steps up, which lose about as much by another round as by the pause.
 const SHORT_URGENT_ROUND: Duration = Duration::from_secs(10);
+/// Steps that such a machine has brought almost to a stop leave its link to its shards for this long at most.
+const LONGEST_GIVING_WAY: Duration = Duration::from_secs(8);
+/// They do so at most this often.
+const GIVING_WAY_EVERY: Duration = Duration::from_secs(60);
 /// How long a round waits for the passes of shards that are in less danger than some other.
 const SAFER_AWAITED: Duration = Duration::from_millis(500);
 /// How long a missing copy that is ready waits for the passes of others.
@@ -50,6 +54,9 @@ pub(super) struct Streams {
     has_failed: bool,
     /// Whether some doomed shard's machine has a tight notice, as of the last review.
     pub are_short_of_time: bool,
+    /// When steps last began to leave a thin link to the streams, and whether they still do.
+    given_way_at: Option<Duration>,
+    has_right_of_way: bool,
     /// The machines whose doomed shards have been sent elsewhere for being late, during their present notices.
     pub rerouted: BTreeSet<MachineId>,
     /// The rescues that were interrupted: the task that has some of each shard, and until when it is preferred.
@@ -171,6 +178,16 @@ impl Streams {
         }
     }
 
+    /// Steps that fill a thin link would leave a stream a fifth of it, and change its rows as fast as it sent them.
+    fn review_right_of_way(&mut self, cx: &Context) {
+        let is_wanted = self.open.values().any(|it| cx.health.has_collapsed_steps(it.from.machine));
+        if is_wanted && self.given_way_at.is_none_or(|at| cx.now - at >= GIVING_WAY_EVERY) {
+            self.given_way_at = Some(cx.now);
+        }
+        self.has_right_of_way =
+            is_wanted && self.given_way_at.is_some_and(|at| cx.now - at < LONGEST_GIVING_WAY);
+    }
+
     fn is_round_over(&self, now: Duration) -> bool {
         let has_all_ended = self.in_round().all(|(_, stream)| stream.pass.is_none());
         let Phase::Copying(began, _) = self.phase else { return has_all_ended };
@@ -253,7 +270,7 @@ impl Streams {
 impl Shards {
     /// Whether no step may be launched, because new copies are being made exact, or would otherwise be too late.
     pub fn holds_steps_back(&self) -> bool {
-        self.streams.hold_steps() || self.is_short_of_time()
+        self.streams.hold_steps() || self.is_short_of_time() || self.streams.has_right_of_way
     }
 
     /// Whether a rescue may not end within its notice.
@@ -339,6 +356,7 @@ impl Shards {
     /// Begins the next round of passes once the last is over. `has_writers` says whether any running step writes.
     #[must_use]
     pub fn advance_streams(&mut self, cx: &mut Context, has_writers: bool) -> Option<Interruption> {
+        self.streams.review_right_of_way(cx);
         if self.streams.phase == Phase::Idle {
             return None;
         }
