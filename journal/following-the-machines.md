@@ -20,7 +20,7 @@ Four times the delay matches what the prototype's round trips added in the same 
 Stalls alone stay under 10 ms by construction. A straggler's lag takes their place, and only that lets a wide plan leave a machine out. The forecast's wait is the norm of order 1/0.6 of the
 machines' latenesses, which is the old formula in new units. A lag is no longer also added to each frame.
 
-`Health::stolen_share` is gone from heartbeats. It had a default, so an older master reads none, and until it is upgraded takes all hosts for steady.
+We first took `Health::stolen_share` out of heartbeats, which the golden files rightly refused. Agents still send it, for masters of protocol 13.
 
 ## Measuring speed
 

@@ -25,6 +25,12 @@ impl CoreLog {
         }
     }
 
+    /// The share of the time that they have wanted and not been given, over all the readings.
+    pub fn stolen_share(&self) -> f32 {
+        let ticks = self.0.back().zip(self.0.front()).map(|(last, first)| last.1.since(first.1));
+        ticks.map_or(0.0, |it| it.stolen / (it.programs + it.kernel + it.stolen).max(1.0)) as f32
+    }
+
     /// What the cores have done since the last reading before a timeline's first launch.
     pub fn ticks_during(&self, timeline: &Timeline) -> Option<CoreTicks> {
         let &(_, began) = timeline.launches.first()?;

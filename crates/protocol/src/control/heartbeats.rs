@@ -79,6 +79,10 @@ pub struct Health {
     pub slow_link: Option<SlowLink>,
     /// The longest delays that the agent has seen since then.
     pub delays: Vec<Delay>,
+    /// The share of the time that its cores have lately wanted, for which its host has run something else. Masters of protocol 13 go by
+    /// this, and later ones by the next.
+    #[serde(default)]
+    pub stolen_share: f32,
     /// How long something that came at a random moment would lately have waited for its host to let it run.
     #[serde(default)]
     pub wake_delay: Duration,
