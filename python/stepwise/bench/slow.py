@@ -1,8 +1,4 @@
-"""Holds machines to half speed, without telling the engine.
-
-On a machine of a cluster that the benchmark did not start, `python -m stepwise.bench.slow PID...` does that
-to these processes until its standard input ends.
-"""
+"""Holds machines to half speed, without telling the engine."""
 
 from __future__ import annotations
 
@@ -40,9 +36,9 @@ def slow_machines(site: Site, began: float) -> Iterator[None]:
         machines = busy_machines(cluster, "compute")
         count = max(1, round(share * len(machines)))
         slow = (machines[at * len(machines) // count] for at in range(count))
-        pids = [str(pid) for machine in slow for pid in processes(machine)]
+        pids = [pid for machine in slow for pid in processes(machine)]
         # Its own process keeps time better than a thread, and wakes the machines if this one is killed.
-        command = [sys.executable, "-m", __name__, *pids]
+        command = [sys.executable, "-c", f"from {__name__} import halve; halve({pids})"]
         with subprocess.Popen(command, stdin=subprocess.PIPE, start_new_session=True):
             over.wait()
 
@@ -55,7 +51,9 @@ def slow_machines(site: Site, began: float) -> Iterator[None]:
         holding.result()
 
 
-def _halve(pids: Sequence[int]) -> None:
+def halve(pids: Sequence[int]) -> None:
+    """Holds these processes to half speed, until the standard input ends."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     try:
         while not select.select([sys.stdin], [], [], SPELL_SECONDS)[0]:
             send_signal(pids, signal.SIGSTOP)
@@ -63,8 +61,3 @@ def _halve(pids: Sequence[int]) -> None:
             send_signal(pids, signal.SIGCONT)
     finally:
         send_signal(pids, signal.SIGCONT)
-
-
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    _halve([int(pid) for pid in sys.argv[1:]])
