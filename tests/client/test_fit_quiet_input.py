@@ -48,3 +48,21 @@ def test_a_quiet_loop_is_saved_once_and_leaves_no_thread():
         sw.fit(step, batches(), save_every=0.05, final_save=False)
         assert len(session.checkpoints()) <= 2
     eventually(lambda: "stepwise-fit-saves" not in {it.name for it in threading.enumerate()})
+
+
+def test_so_are_those_that_an_earlier_program_left_unsaved(cluster):
+    def batches(watcher):
+        yield from [{}] * 5
+        if watcher is None:
+            raise SystemExit
+        eventually(lambda: any(it.step == 5 for it in watcher.checkpoints()))
+
+    def program(watcher, save_every):
+        with cluster.session("left unsaved", "run") as session:
+            step = session.compile(updates=sw.Graph().variable("count", (), "int64").add(1))
+            return sw.fit(step, batches(watcher), 1, save_every, final_save=False)
+
+    with pytest.raises(SystemExit):
+        program(None, None)
+    with cluster.session("left unsaved") as watcher:
+        assert program(watcher, 0.5).resumed_from == 5

@@ -30,7 +30,7 @@ class Backstop:
         self._waiting_since = math.inf
         self._ended = threading.Event()
         self.submitted = 0
-        """How many steps the loop has submitted."""
+        """It grows whenever the loop may have more steps to save."""
 
     def __enter__(self) -> None:
         self._waiting_since = time.monotonic()

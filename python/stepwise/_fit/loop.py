@@ -165,7 +165,8 @@ class Loop:
         try:
             self.recovery.recover()
             if self.recovery.fatal is None and self.progress.done >= self.batches.first:
-                self.callback.catch_up(self.recovery.others.known, self.progress.done, self.progress.end)
+                with self.saver.backstop:
+                    self.callback.catch_up(self.recovery.others.known, self.progress.done, self.progress.end)
                 self.stops.record()
                 self._train()
                 # A call that finds the loop beyond its own end leaves that to the call which took it there.

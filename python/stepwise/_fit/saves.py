@@ -113,6 +113,8 @@ class Saver:
         with contextlib.suppress(StepsLost):  # The loop has dealt with that already.
             self.collect(wait=True)
         self._last_index, self.safe = index, min(self.safe, index)
+        # An earlier call may have left some of these unsaved.
+        self.backstop.submitted += index
 
     def finish(self) -> None:
         """Waits for the save under way. If one was asked for at the end, makes that, or raises."""
