@@ -23,8 +23,12 @@ Those ask for the outline up to a step, or after one. The history is a tree, so 
 | The same after killing all the masters | 6.1 s | 13.5 s |
 | The same with their log lost | 3.5 s | 6.3 and 7.2 s |
 
-So a new leader needed no change. We had planned to store the history packed, since the runbook's 19 s for a lost log was near the bound. That figure was from a busy machine, and the plan was dropped.
-The files are still 50 bytes a step, so a bucket that gives under 100 MB/s would pass the bound at this size.
+Those steps read a dataset, and take 2 bytes each. Fed ones take 18, since each is other work. With 50 million of those, in one run of `3369f216`, a new leader took 0.56 to 0.66 s, a lost log 20.7 s and 5.5 GiB, and a restart of all the masters 37.8 s, which outlasts a call.
+
+So a new leader needed no change, and nothing in a master's recovery was changed. Two things would shorten the other cases, and neither is built.
+
+- `Packed::lines` goes into the log as a CBOR array with an item for each byte. A master took 9 to 15 s to load 900 MB of them, which fits that, though we took no profile. One release must read a byte string before the next can write it.
+- The store's files of history take 50 bytes a step. A bucket that gives under 100 MB/s would pass the bound at this size.
 
 **What failed.** The first version gave a key that does not count as a series of one. With 150,000 random keys a loop then took 3.5 s and 185 MiB to start, where the last release took 1.2 s and 62. They now come as they did: 1.7 s and 64 MiB, in the slower build.
 
