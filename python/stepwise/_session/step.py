@@ -92,8 +92,8 @@ class Variant:
         self._moved = [data.name for data in datasets if data.position.name in self.updated]
         for data in datasets:
             data._note_step(built)
-        sources.refuse_changed(session, built)
         pinned = sources.pinned(session, built)
+        sources.refuse_changed(session, built)
         sources.refuse_renamed(session, pinned)
         kinds.refuse_other_kinds(session, pinned)
         self._from_files = sources.FromFiles(session, pinned)
