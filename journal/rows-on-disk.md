@@ -48,7 +48,7 @@ In place, a row is smaller than a sector, so an eviction reads and then writes: 
 
 **The first log stopped training at each save.** It filled one segment at a time, of up to 1 MiB, so a segment had rows from all over the shard. A save goes in order of rows, and so read each row by itself:
 every miss since the last save, once more. The rate fell from 28 steps a second to 1 or 2, for the rest of the run. The comparison of stores had no saves, and could not show it. Now each *band* of about 2 MiB of rows fills 16 KiB segments of its own, and
-a save's slice is a band. The rate during a save then fell by a tenth. The bands' buffers take up to 2.4% of the rows' size, which the cache loses.
+a save's slice is a band. The rate during a save then fell by a tenth to a third. The bands' buffers take up to 2.4% of the rows' size, which the cache loses.
 
 Small segments had two costs. Writes and cleaning could no longer wait behind reads ahead, so those have a queue of their own, and cleaning leaves alone a record that is being read. And a direct write beyond a file's end is
 synchronous, so writing every row went from 250 MB/s to 35. Growing the file ahead with `fallocate` brought it back to about 200.
@@ -57,7 +57,20 @@ The first guess at the monitor's pause was to lay only writes beside the reader.
 
 ## What it does
 
-Beside a monitor that takes the norm of a 4 GB table each second, the longest pause is now 0.08 s, or 0.17 of the norm's own time, and a task grows by 0.3 GB and not by 2.
+The runs are of an eighth of the main job, on ten cores of a busy box, optimized without LTO: `stepwise bench larkspur --parameter-tasks 4 --compute-tasks 50 --machines 4 --masters 1 --shard-mb 125`.
+The full size has not been run with a disk, nor have drifting or uniform ids been timed in the engine.
+
+| With | Steps a minute | Notes |
+|---|---|---|
+| No disk: `3369f216`, a release build | 9,094, 11,869, 12,141 | In turns with the next, for 8 s. A parameter task took 2.8, 2.6 and 2.5 core-ms a step |
+| No disk: this code, with the other changes since | 10,906, 13,199, 10,122 | 2.6, 2.2 and 2.7 core-ms. The runs differ by far more than 3%, so they cannot show a loss of that size |
+| `--disk FOLDER --memory-share 2`: layers with every row in memory | 9,667, beside 11,500 | One run, before the bands. A parameter task takes 7.2 core-ms, against 2.4 |
+| `--disk FOLDER --memory-share 0.25`, for 45 s with one save | 1,162, 1,291 | About 4,900 reads a step. `fio` got 120,000 a second just before each, which allows 1,470: the runs have 79% and 88% of that, from a cold cache |
+
+A cache of a whole quarter of the rows would need about 3,500 reads a step, by the comparison above, and against that limit the runs have 56% and 63%. A run with two saves equalled its replay in every row.
+**In it the tasks passed their limit of 62.5 MB** by the kernel's count of anonymous and shared pages: 72 at the median, and 105 at the most. That includes the process itself, and the allowances of saves and reads, which have floors of 32 and 16 MiB. It has not been broken down.
+
+Beside a monitor that takes the norm of a 4 GB table each second, the longest pause was 0.08 s and 0.18 s in two runs, or 0.17 and 0.61 of the norm's own time. A task grew by 0.3 and 0.5 GB, and not by 2.
 
 ## What is missing
 
