@@ -14,7 +14,7 @@ A lab that tried Stepwise could not use a GPU, a custom operation or a generativ
 | When is that freed? | Tell the process of each step's end, abort and epoch; count references | The forward pass gives a scalar, the *tape*, of which the runner keeps a clone. When that is the only clone, the tape is dead, however its step ended. The same count tells the last use, so PyTorch retains its graph only for a second gradient |
 | How do tensors cross? | Map the task's region read-only; map a buffer on both sides; copy through a file in memory | The file, with `pwrite` and `pread`. The region has other users' tensors. A mapping could be cut short under the task, or changed after it was checked. The crate has no `unsafe` |
 | Where is the code? | A constant that is an input; a field of the operation | A field, so that a key can be bound to its digest and not to its bytes. It travels in the plan's programs, and goes to the process once. To a master it is text |
-| What are the seeds from? | The ticket; the key; a counter | A variable, `stage_counter`. A ticket changes at a retry, and a made-up key differs from the serial run's. A step that does not train is fed a hash of its key, less the session's token, and so writes nothing |
+| What are the seeds from? | The ticket; the key; a counter | A variable, `stage_counter`. A ticket changes at a retry, and a made-up key differs from the serial run's. A step that does not train is fed the number of its run, or a hash of a key that the user gave, and so writes nothing |
 | What are a module's shapes? | Trace it; have the user declare them; run the example | A copy runs on the example, which gives ranks and types. An axis is fixed only if it is not the first, and is as long as a weight's or a fixed input's. Each step checks that |
 | How does a module get its weights? | `functional_call`; new contents for the same parameters | New contents, before the forward pass and again before the backward one. A checkpointed layer reads its weights during the second, and a list of weights must follow too |
 
@@ -47,6 +47,7 @@ We have no fair figure for its speed, since the machine was overloaded. Twelve c
 
 - `sw.serial()` could not cancel a hung stage. It made a step stoppable only if that had a loop.
 - At first every step advanced the counter. So `sw.evaluate` refused them all, a callback could not score beside its loop, and scoring changed training's dropout.
+- Such a step was then seeded from the count in its made-up key. That depends on the session's other steps, so a test's serial and cluster runs drew differently.
 - The process first knew its code by the digest, so the same code in another file ran with the first one's `__file__`. It now goes by a hash of the bytes.
 - An idle process kept its memory from another workspace's step for five minutes. It now ends when any step is short.
 - A stage outside any replica was placed on a parameter task, beside the shards. It now prefers a compute task.

@@ -458,6 +458,7 @@ def test_a_step_that_only_scores_may_run_beside_a_loop_and_changes_none_of_its_d
         score, train = session.compile(loss), session.compile(loss, sw.optim.SGD(0.1).minimize(loss))
         sw.fit(train, [{}] * 20, progress=False, on_result=lambda *_: scores and score.run())
         assert score.run().value != score.run().value
+        assert score.run(key=(first := score.run()).key).value == first.value
         assert score.run(key="again").value == score.run(key="again").value
         return session.read(w)
 

@@ -3,10 +3,8 @@
 from __future__ import annotations
 
 import contextlib
-import itertools
 import time
 import weakref
-import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -23,7 +21,7 @@ from stepwise._session import budgets, claims, evaluations, kinds, running, sour
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
 from stepwise._session.records import Explanation, Form, Result, StepKind, Terms
-from stepwise._stages.calls import step_numbers
+from stepwise._stages.calls import Numbering, step_numbers
 from stepwise.data import origins
 from stepwise.errors import (
     Error,
@@ -159,7 +157,7 @@ class CompiledStep:
         self._fed = (feed,) if isinstance(feed, (Tensor, str)) else tuple(feed)
         self._plain = self._compile(self._fed)
         self._variants: dict[tuple[Tensor, ...], Variant] = {}
-        self._row_state_seen, self._unkeyed = 0, itertools.count()
+        self._row_state_seen, self._numbering = 0, Numbering()
         self._kind = self._kind_of_key()
         self._evaluates = self._kind.startswith(evaluations.EVALUATION)
         self._declared: StepKind = "Other"
@@ -398,9 +396,7 @@ class CompiledStep:
         variant = self._variant(self._plain.built.fed_intermediates(feeds))
         variant.check(self.session)
         if variant.numbers:
-            # A retry has the same key, and a serial run the same but for the session's token.
-            name = str(next(self._unkeyed)) if key is None else key.removeprefix(self.session._token)
-            feeds = {**feeds, **dict.fromkeys(variant.numbers, ~zlib.crc32(name.encode(errors="replace")))}
+            feeds = {**feeds, **dict.fromkeys(variant.numbers, self._numbering.of(key, self.session._token))}
         return Work(variant, _core.Feeds(variant.built.native, variant.built.order_feeds(feeds)))
 
     def _variant(self, intermediates: tuple[Tensor, ...]) -> Variant:

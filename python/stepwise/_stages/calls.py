@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import collections
 import contextvars
 import functools
 import itertools
+import zlib
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -24,6 +26,8 @@ if TYPE_CHECKING:
     from stepwise._stages.packing import Packed
 
 _COUNTER = "stage_counter"
+_MOST_RETRIABLE = 4096
+"""A step that does not train remembers its seeds for so many made-up keys. An older one conflicts."""
 
 
 class Result(NamedTuple):
@@ -66,6 +70,25 @@ def step_numbers(step: BuiltStep) -> list[Tensor]:
     if _COUNTER not in updated or updated - graph._side_effects - graph._tallies:
         return []
     return [it.step for it in graph._implied if isinstance(it, _Seeds)]
+
+
+class Numbering:
+    """What the runs of one such step are fed. A retry gets the same, and none gets a number of training's."""
+
+    def __init__(self) -> None:
+        self._runs, self._recent = itertools.count(), collections.OrderedDict[str, int]()
+
+    def of(self, key: str | None, token: str) -> int:
+        """A key that begins with the session's `token` is made up, and a serial run would make up another."""
+        if key is None:
+            return ~next(self._runs)
+        if not key.startswith(token):
+            return 1 << 62 | zlib.crc32(key.encode(errors="replace"))
+        if (number := self._recent.get(key)) is None:
+            number = self._recent[key] = ~next(self._runs)
+            if len(self._recent) > _MOST_RETRIABLE:
+                self._recent.popitem(last=False)
+        return number
 
 
 def add_stage(
