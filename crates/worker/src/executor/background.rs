@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use stepwise_graph::ops::Progress;
+use stepwise_protocol::StepKey;
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::cancel::CancelToken;
@@ -61,6 +62,7 @@ struct Receipt {
     tenant: u32,
     priority: Priority,
     run_id: RunId,
+    key: StepKey,
     token: CancelToken,
     mailbox: Mailbox,
 }
@@ -108,6 +110,7 @@ impl Background {
             tenant: run.tenant.id,
             priority: run.priority,
             run_id: work.run_id,
+            key: run.key,
             token: token.clone(),
             mailbox: mailbox.clone(),
         };
@@ -116,8 +119,12 @@ impl Background {
             token.give_way();
         }
         let job = Job { is_outranked, table, holder, token, delivery: Some((work, None)), mailbox };
-        // The oldest step goes first, as it does in the executor's thread.
-        let place = self.waiting.partition_point(|(other, _)| other.run_id <= receipt.run_id);
+        // The oldest step goes first. Within a workspace that is the first in its order, whichever launch came first.
+        let is_later = |other: &Receipt| match other.key.workspace == run.key.workspace {
+            true => other.key.ticket > run.key.ticket,
+            false => other.run_id > receipt.run_id,
+        };
+        let place = self.waiting.iter().position(|(other, _)| is_later(other)).unwrap_or(self.waiting.len());
         self.waiting.insert(place, (receipt, job));
         self.start_waiting();
     }

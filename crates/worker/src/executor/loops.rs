@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use stepwise_graph::UpdateKind;
 use stepwise_graph::ops::{Execution, Outputs, Progress};
 use stepwise_program::{Action, Instruction};
-use stepwise_protocol::TraceId;
 use stepwise_protocol::step::Failure;
+use stepwise_protocol::{Ticket, TraceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
 
@@ -26,6 +26,8 @@ const TURNS_GIVEN_IN_A_LINE: u8 = 15;
 /// An instruction that has its inputs and has not ended.
 pub(super) struct Unfinished {
     pub run_id: RunId,
+    /// Its step's place in its workspace's order. Launches take different paths, and so may arrive in another.
+    pub ticket: Ticket,
     pub instruction: u32,
     pub work: Work,
     /// If its step is being traced: the trace, the bytes of its inputs, and when it began.
@@ -186,7 +188,7 @@ fn take_next<W: PartialEq, L: PartialEq>(
     let first = loops.front()?;
     let (workspace, line) = workspace_and_line_of(first.run_id);
     let is_earlier = |other: &Unfinished| {
-        other.run_id < first.run_id
+        other.ticket < first.ticket
             && match first.turns_given {
                 0 => workspace_and_line_of(other.run_id).0 == workspace,
                 1..TURNS_GIVEN_IN_A_LINE => workspace_and_line_of(other.run_id).1 == line,
@@ -194,7 +196,7 @@ fn take_next<W: PartialEq, L: PartialEq>(
             }
     };
     let earliest =
-        (1..loops.len()).filter(|&place| is_earlier(&loops[place])).min_by_key(|&place| loops[place].run_id);
+        (1..loops.len()).filter(|&place| is_earlier(&loops[place])).min_by_key(|&place| loops[place].ticket);
     loops[0].turns_given = earliest.map_or(0, |_| loops[0].turns_given + 1);
     loops.swap(0, earliest.unwrap_or(0));
     loops.pop_front()
@@ -213,7 +215,20 @@ mod tests {
     use super::*;
 
     fn endless(run_id: RunId) -> Unfinished {
-        Unfinished { run_id, instruction: 0, work: Work::Kernel(Vec::new()), traced: None, turns_given: 0 }
+        let (ticket, work) = (Ticket(run_id), Work::Kernel(Vec::new()));
+        Unfinished { run_id, ticket, instruction: 0, work, traced: None, turns_given: 0 }
+    }
+
+    #[test]
+    fn the_earliest_step_is_the_first_in_the_order_though_its_launch_came_last() {
+        let overtaken = Unfinished { ticket: Ticket(0), ..endless(9) };
+        let (mut loops, mut turns) = ((1..9).map(endless).chain([overtaken]).collect(), 0);
+        for _ in 0..1000 {
+            let turn = take_next(&mut loops, |run_id| ((), run_id)).unwrap();
+            turns += usize::from(turn.run_id == 9);
+            loops.push_back(turn);
+        }
+        assert!(turns >= 490, "{turns}");
     }
 
     #[test]

@@ -189,6 +189,7 @@ impl Turn<'_> {
                 }
                 Started::Deferred(work) => self.loops.push_back(Unfinished {
                     run_id: self.run_id,
+                    ticket: self.run.key.ticket,
                     instruction: index,
                     work,
                     traced,
