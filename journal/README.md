@@ -13,7 +13,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Packed products and fused layers](packed-products-and-fused-layers.md)
 - [Sums that do not depend on the sharding](whole-sharded-variables.md), and [whole tables in slices](whole-tables-in-slices.md)
 - [Control flow and cancelling](control-flow.md)
-- [A batch as a function of its position](data-order.md)
+- [A batch as a function of its position](data-order.md), and [windows from a bucket](windows-from-a-bucket.md)
 - [Users' own code in a step](stages.md)
 - [Evaluating on fixed weights](evaluating.md)
 - [Importing ONNX](onnx-import.md)
@@ -31,7 +31,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Checkpoints that stay, and forks](names-and-forks.md), and [deltas for serving](deltas-for-serving.md)
 - [History and keys](history-as-a-tree.md), and [the outline that a loop starts from](an-outline-of-the-history.md)
 - [Stopping a loop and publishing its saves](stopping-and-publishing.md), and [a design for following files](following-files.md)
-- [Steps that overtake each other](overtaking.md), and [priorities](priorities.md)
+- [Steps that overtake each other](overtaking.md), [reads and scores beside training](reads-beside-training.md), and [priorities](priorities.md)
 - [A long step among failing ones](sheltering-long-steps.md)
 - [Aborting one attempt](aborting-one-attempt.md)
 - [A loop replays only its own batches](fit-owns-its-session.md), and [what a rerun must not pass over](what-a-rerun-must-not-pass-over.md)

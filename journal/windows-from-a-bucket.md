@@ -32,10 +32,34 @@ only from their levels.
 | Read through, and remember each page's place | **Chosen.** One round trip and 4 MB, once for each replica and row group |
 
 The first two are reasoned, and were not built. How far to read is a guess by rows. What comes is scanned, and a guess that was short costs one more round for all columns together.
-My first scan stopped at the window's end, so reading in order fetched the guess's slack again for every window: 4.2 MB for two windows whose pages have under 2.
+My first scan stopped at the window's end, so reading in order fetched the guess's slack again for every window: 4.2 MB for two windows of two columns.
 
 An offset index is now believed, where it had been ignored, and a wrong one would give wrong rows in silence. So each page that is read is held to it, and
 on any disagreement the chunk is read without it.
+
+## Figures
+
+The first 32 steps of four replicas took 49.9, 49.7 and 50.7 s in 3,390 requests before, and 1.01, 0.82 and 1.11 s in 112 after, in turns on a busy host. That is for 392 MB, where it was 304.
+On quieter cores they took 0.73, 0.69 and 0.74 s. A lost machine cost 3,504 requests before, and 28 in each of those three runs, which is one replica's two windows.
+
+Other writers' files, which I had not tuned to: up to 1.5 million rows of 26 columns, with skewed ids, two bags and a string. One replica reads at 100 ms a request, and a batch is a whole window. Each
+ran once, and its counts include the window that is fetched ahead. Every batch was the same before and after.
+
+| File | First batch before | After | Requests before | After | MB before | After |
+|---|---|---|---|---|---|---|
+| pyarrow 27, as it comes | 37.5 s | 1.05 s | 708 | 38 | 46 | 116 |
+| With a page index | 37.1 | 0.72 | 705 | 78 | 46 | 48 |
+| One row group, pages of 1 MB, Zstandard | 33.7 | 1.51 | 457 | 57 | 63 | 183 |
+| Row groups of 500 rows | 184.6 | 0.76 | 3,489 | 10 | 15 | 15 |
+| Files of 500 rows | 200.5 | 0.81 | 3,827 | 263 | 10 | 10 |
+| DuckDB | 6.5 | 0.88 | 90 | 18 | 39 | 43 |
+| Polars | 9.5 | 0.60 | 138 | 16 | 26 | 23 |
+| Spark | 4.8, and 197 for four | 0.58, and 1.1 | 91 | 52 | 15 | 27 |
+
+So files with no index pay in bytes: two to three times as many at first. The server had no limit on its bandwidth, and no real bucket was tried.
+
+From a local disk, in three turns each, the median processor time fell by 17% for pyarrow's file (0.64 to 0.53 s for 12 windows), 13% for small files and 53% for Spark's. DuckDB's was
+the only one to rise, from 0.78 s to 0.82, and one turn on the busy host took 1.48. The dictionaries that are no longer read, and the lists that are no longer walked, are the likely gains.
 
 ## After a fault
 
@@ -46,9 +70,17 @@ I expected one cause, and there were three.
 - A small plan was searched afresh, and the search moved every replica along by one machine: 16 of 16 read again. A plan that reads data is now patched and repaired as a large
   one is, and 2 of 16 read again. They may do so twice, on the busy machine that takes over and then on the one that the repair chooses.
 
+## Dealing a dataset's batches by length
+
+`balance=COLUMN` joins the shares that the replicas have read, and divides them again as `sw.replicate` does. With one replica of 16 given ten times the others' ids, steps took 1,003, 1,045 and 790 ms
+without it and 465, 261 and 246 with it. Even batches took 411, 391 and 191, on a host whose load moved. It was not timed with more replicas, where joining every batch in one place will cost.
+The other design deals each window's rows among that lane's own batches. It sends nothing and keeps shapes fixed, but it changes which rows share a batch, and cannot help if one lane's
+rows are all longer. It was not built.
+
 ## What is left
 
 - Only one window is fetched ahead. Steps that use up a window in under about 0.3 s wait for the bucket.
 - Each window fetches its dictionaries again. In the 40 columns of random floats above, that is 32 of its 49 MB.
+- A replica that moves to another task holds up every step while its window loads. [Plans that follow their machines](following-the-machines.md) do not count that cost.
 - A file is opened by a `HEAD`, which a request for its last bytes could replace.
 - A folder that is mounted over a network is read in series, like a local one.
