@@ -34,11 +34,15 @@ pub struct Choices {
     /// How many times the usual number of owners is divided by the square root of two. It is negative for more than are usual.
     #[serde(default)]
     pub thinning: i8,
+    /// Whether idle machines repeat the work of those that have replicas, so that the chain waits only for the quicker of each pair.
+    /// No search sets it, since forecasts count its cost and not its gain. It is for machines that stall: see `journal/twins.md`.
+    #[serde(default)]
+    pub has_twins: bool,
 }
 
 impl From<ExchangeForm> for Choices {
     fn from(form: ExchangeForm) -> Self {
-        Self { form, prefers_relays: false, leaves_rows: false, thinning: 0 }
+        Self { form, prefers_relays: false, leaves_rows: false, thinning: 0, has_twins: false }
     }
 }
 

@@ -138,6 +138,8 @@ impl<'a> Drafter<'a> {
         let net = partition::insert_transfers(net, links, costs);
         let net = partition::mirror_writes(net, &placed.standbys, links, costs);
         partition::check_stages(flow, &net)?;
+        let net = if choices.has_twins { partition::repeat_leaves(net, flow, cluster) } else { net };
+        let choices = Choices { has_twins: !net.twin_wires.is_empty(), ..choices };
         let fit = || {
             let order = predict::by_urgency(&net, costs);
             memory::order_that_fits(flow, cluster, &placed.placement, &net, order)

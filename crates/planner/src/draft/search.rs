@@ -109,6 +109,7 @@ impl Drafter<'_> {
                     prefers_relays,
                     leaves_rows,
                     thinning: rng.below(4) as i8 - 1,
+                    has_twins: rng.below(2) == 0,
                 }]);
             }
             _ => ExchangeForm::Direct,

@@ -8,6 +8,7 @@ mod piggyback;
 mod programs;
 mod stages;
 mod transfers;
+mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ pub(crate) use mirror::mirror_writes;
 pub(crate) use stages::check_stages;
 use stepwise_program::{Action, MachineId, MachinePlan, Place};
 pub(crate) use transfers::insert_transfers;
+pub(crate) use twins::repeat_leaves;
 
 use crate::links::Links;
 use crate::net::Net;

@@ -76,11 +76,12 @@ pub fn patch(plan: &mut Plan, change: &Change) -> Option<Patch> {
         whole.contains(&shard.variable)
             && shard_bytes(&[variable], shard.index as usize) > MOST_REPEATED_BYTES
     };
-    if missing.values().flatten().any(is_too_large) {
+    let has_edits = !(moves.is_empty() && dropped.is_empty() && missing.is_empty());
+    // The editor takes each receive to have one send.
+    if missing.values().flatten().any(is_too_large) || has_edits && plan.precedent.choices.has_twins {
         return None;
     }
-    let is_provisional =
-        !(moves.is_empty() && dropped.is_empty() && missing.is_empty()) || heirs.values().any(Heir::is_busy);
+    let is_provisional = has_edits || heirs.values().any(Heir::is_busy);
 
     let mut editor = Editor::new(&mut plan.machines);
     dropped.iter().for_each(|(&task, shards)| editor.drop_standby_work(task, shards));

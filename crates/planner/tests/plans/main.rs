@@ -17,6 +17,7 @@ mod scale;
 mod shape;
 mod sketch;
 mod streams;
+mod twins;
 mod validate;
 
 use std::sync::Arc;

@@ -59,7 +59,7 @@ fn registers_are_filled_once(program: &Program) {
 }
 
 fn sends_match_receives(plan: &Plan, programs: &BTreeMap<Place, &Program>) {
-    let mut matched = BTreeSet::new();
+    let mut matched = BTreeMap::new();
     for (_, instruction) in instructions(plan) {
         if let Action::Send { to, edge } = instruction.action {
             let receive = &programs[&to].instructions[edge.index()];
@@ -67,9 +67,11 @@ fn sends_match_receives(plan: &Plan, programs: &BTreeMap<Place, &Program>) {
                 (&receive.action, receive.outputs.len()),
                 (&Action::Receive, instruction.inputs.len())
             );
-            assert!(matched.insert((to, edge)), "two sends share a receive");
+            *matched.entry((to, edge)).or_insert(0) += 1;
         }
     }
+    let most = 1 + usize::from(plan.precedent.choices.has_twins);
+    assert!(matched.values().all(|&sends| sends <= most), "two sends share a receive");
     assert_eq!(matched.len(), instructions(plan).filter(|(_, x)| x.action == Action::Receive).count());
 }
 
