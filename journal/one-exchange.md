@@ -61,12 +61,13 @@ Forecasts in ms for the main job on 50 + 10 calm machines, with the frames of ea
 | Flat, with relays to the holders | | | 24.3 (2,342) | | 23.3 (3,586) | |
 | Nested | | | 18.6 (1,676) | | | 16.5 (2,252) |
 
-The optimum is flat, so the forecast alone would never leave the old formula. The search now also charges for frames, and goes by factors of √2 for up to two steps each way (`Choices::thinning`). On real machines, 14 owners among 25 took 25.5 ms
+The optimum is flat, so the forecast alone would never leave the old formula. The search now drafts √2 times as many owners, that much fewer, and half (`Choices::thinning`). Of those within 5% of the best forecast, it takes the fewest frames. On real machines, 14 owners among 25 took 25.5 ms
 and 22 took 25.6. So **fewer owners cost nothing there, and have shown no gain either.**
 
 | Tried, and not kept | Why |
 |---|---|
-| The time, times the frames to the power 0.2 | It halved the owners of `dlrm`, for 8% more time. Frames do not matter in a step of 1.4 s, so the charge must be a sum |
+| The time, times the frames to the power 0.2 | It halved the owners of `dlrm`, for 8% more time. Frames do not matter in a step of 1.4 s |
+| The time, and a charge for each frame (`fc9f4cdc`, `088dd6f0`) | The charge that kept 20 owners for the main job, once far ids had left its links, halved those of `heavy`. Its forecast went from 29.5 ms to 35.9, and its busiest link from 3.1 MB to 4.6 |
 | Relays as one more setting to search | `--keyed 2` took them, for a tenth less by the forecast. But its rows are on the chain, and [relays on the chain](what-real-machines-wait-for.md) were forecast at 52 ms and took 74 |
 | One charge for each hop, in place of the margins between forms | No charge fits the three sittings that we have. Nested was forecast a fifth quicker than flat and was a quarter slower, while direct, with more hops than either, took what is forecast for it |
 
