@@ -8,7 +8,8 @@ This is the first cut of that in the planner. **It is not whole, and no search c
 `Choices::has_twins` has `partition::twins` give each machine that has replicas an idle one, the least steady first. So a plan on half of the machines becomes a plan of pairs, and one with a few idle machines protects its worst few.
 The twin repeats the machine's *leaves*: all that its tasks do, and the work of its agent that the exchange has marked (`Work::is_of_leaf`). It is sent what they are sent, straight from the source, and sends to the **same receives**.
 
-No worker had to change. A receive already drops a repeat, and one that comes after its step has ended there is kept only until the commit. Routes number ids by their first mention, so one twin's ids go with the other's sums. Marks depend on timing,
+A receive already dropped a repeat, and we took it that no worker had to change. **That was wrong:** one that came after its step had ended there was kept as if it were early, until word of a later commit. The simulator
+found such leftovers in 7 of 600 seeds, and an executor now remembers which steps it has launched. Routes number ids by their first mention, so one twin's ids go with the other's sums. Marks depend on timing,
 but both get them from one directory. Messages never mix a leaf's tensors with an owner's, since only the first are repeated.
 
 | Option | Verdict |

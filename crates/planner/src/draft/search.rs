@@ -24,8 +24,8 @@ const LEAST_SHARE_OF_ROWS: f64 = 0.125;
 /// The number of owners is searched for only if an average machine's frames take this share of a step.
 const LEAST_SHARE_OF_FRAMES: f64 = 0.1;
 /// Of the numbers of owners whose forecasts are within this factor of the best, the one with the fewest frames is taken. Any frame may
-/// be late, which a forecast leaves out.
-const ALIKE_FORECASTS: f64 = 1.05;
+/// be late, which a forecast leaves out, and real machines have shown no difference within it.
+const ALIKE_FORECASTS: f64 = 1.1;
 
 /// What a draft should cost.
 type Judgement = (Model, Forecast);

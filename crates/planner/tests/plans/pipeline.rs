@@ -16,7 +16,7 @@ use stepwise_tensor::Tensor;
 use stepwise_worker::{Event, Executor, Shards};
 
 use crate::random_graph::Rng;
-use crate::runner::{WORKSPACE, assert_shards_equal, drop_late_repeats, first_shards, launch_of};
+use crate::runner::{WORKSPACE, assert_shards_equal, first_shards, launch_of};
 use crate::validate::programs;
 
 /// One step to run: the position of its plan, and its feeds.
@@ -166,7 +166,6 @@ impl<'a> Pipeline<'a> {
             assert_eq!(fetched, &serial.run(self.step, feeds).unwrap(), "in step {number}");
         }
         assert_shards_equal(self.step, &self.plans[0], self.homes, &self.processes, &serial);
-        drop_late_repeats(self.plans, &mut self.processes, self.epoch, requests.len() as u64);
         for (executor, _) in self.processes.values_mut() {
             (0..self.plans.len() as u64).for_each(|plan| executor.uninstall(PlanId(plan)));
             assert!(executor.is_empty());

@@ -83,19 +83,6 @@ pub fn assert_shards_equal(
     }
 }
 
-/// A twin's transfer that comes after its step has ended is kept until that has committed. Other plans must leave nothing even before.
-pub fn drop_late_repeats<'a>(
-    plans: impl IntoIterator<Item = &'a Plan>,
-    processes: &mut BTreeMap<Place, (Executor, Shards)>,
-    epoch: Epoch,
-    committed: u64,
-) {
-    if plans.into_iter().any(|plan| plan.precedent.choices.has_twins) {
-        let watermark = Watermark { committed: Ticket(committed), ..Watermark::default() };
-        processes.values_mut().for_each(|(executor, _)| _ = executor.commit(WORKSPACE, epoch, &watermark));
-    }
-}
-
 pub fn launch_of(key: StepKey, plan: PlanId, versions: Vec<Version>) -> Launch {
     Launch {
         priority: Default::default(),
@@ -136,7 +123,6 @@ impl<'a> Runner<'a> {
         let expected: Vec<_> = feeds.iter().map(|feeds| self.serial.run(self.step, feeds).unwrap()).collect();
         feeds.iter().for_each(|feeds| self.launch(feeds));
         assert_eq!(self.drain().unwrap(), expected);
-        drop_late_repeats([self.plan], &mut self.processes, EPOCH, self.launched);
         assert!(self.processes.values().all(|(executor, _)| executor.is_empty()));
         assert_shards_equal(self.step, self.plan, self.homes, &self.processes, &self.serial);
     }

@@ -79,6 +79,8 @@ struct Standing {
     committed: Ticket,
     /// No step up to this ticket is running. Steps that were overtaken lie between it and `committed`.
     floor: Ticket,
+    /// The tickets above the floor that have been launched here, ascending.
+    launched: VecDeque<Ticket>,
     /// False from losing the leader until a leader names the epoch again.
     open: bool,
     /// The latest in the epoch. Launches and transfers of the attempts that it has ended may still be on their way.
@@ -164,7 +166,10 @@ impl Executor {
             let same = before.filter(|_| order.is_eq());
             let (committed, floor) = same.map_or(Default::default(), |at| (at.committed, at.floor));
             let abort = same.and_then(|at| at.abort.clone());
-            self.standings.insert(workspace, Standing { epoch, committed, floor, open: true, abort });
+            self.standings.insert(
+                workspace,
+                Standing { epoch, committed, floor, launched: VecDeque::new(), open: true, abort },
+            );
             // The last epoch is that of a dropped workspace, whose id is never used again.
             self.standings.retain(|_, standing| standing.epoch != Epoch(u64::MAX));
             self.drop_stale();
@@ -253,6 +258,7 @@ impl Executor {
         };
         standing.committed = standing.committed.max(watermark.committed);
         standing.floor = standing.floor.max(watermark.floor());
+        while standing.launched.pop_front_if(|ticket| *ticket <= standing.floor).is_some() {}
         if !self.early.is_empty() {
             self.early.retain(|&key, _| is_live(&self.standings, key));
         }
@@ -282,6 +288,8 @@ impl Executor {
         if table.uses_registers {
             self.registers.note_launch(launch.plan, key, table.reach);
         }
+        let launched = &mut self.standings.get_mut(&key.workspace).expect("the step is live").launched;
+        launched.insert(launched.partition_point(|&ticket| ticket < key.ticket), key.ticket);
         self.runs.add(run);
         true
     }
@@ -298,7 +306,10 @@ impl Executor {
             let is_full = || self.memory.as_ref().is_some_and(|memory| memory.culprit().is_some());
             self.runs.queue_if(run_id, |run| run.frame.can_advance() || is_full());
             return Some(plan);
-        } else if is_live(&self.standings, transfer.key) {
+        } else if is_live(&self.standings, transfer.key)
+            // The slower of two twins may send after the step has ended here.
+            && self.standings[&transfer.key.workspace].launched.binary_search(&transfer.key.ticket).is_err()
+        {
             self.early.entry(transfer.key).or_default().push(transfer);
         }
         None
