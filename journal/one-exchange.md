@@ -61,7 +61,7 @@ Forecasts in ms for the main job on 50 + 10 calm machines, with the frames of ea
 | Flat, with relays to the holders | | | 24.3 (2,342) | | 23.3 (3,586) | |
 | Nested | | | 18.6 (1,676) | | | 16.5 (2,252) |
 
-The optimum is flat, so the forecast alone would never leave the old formula. The search now drafts √2 times as many owners, that much fewer, and half (`Choices::thinning`). Of those within 10% of the best forecast, it takes the fewest frames. On real machines, 14 owners among 25 took 25.5 ms
+The optimum is flat, so the forecast alone would never leave the old formula. The search now also drafts 0.7 and 0.5 times the owners (`Choices::thinning`). It does not draft more, since those never won in any of these cases. Of those within 10% of the best forecast, it takes the fewest frames. On real machines, 14 owners among 25 took 25.5 ms
 and 22 took 25.6. So **fewer owners cost nothing there, and have shown no gain either.**
 
 | Tried, and not kept | Why |

@@ -66,7 +66,7 @@ impl Drafter<'_> {
         }
     }
 
-    /// Tries more owners and fewer. Relays for their rows are not tried, though they save frames: forecasts are too kind to a further hop.
+    /// Tries fewer owners. Relays for their rows are not tried, though they save frames: forecasts are too kind to a further hop.
     fn refine(&self, placed: &Placed, usual: (Draft, Judgement)) -> (Draft, Judgement) {
         let (choices, seconds) =
             (usual.0.choices, |(_, (_, forecast)): &(Draft, Judgement)| forecast.seconds);
@@ -77,7 +77,7 @@ impl Drafter<'_> {
             return usual;
         }
         let others =
-            self.threads.map(&[-1, 1, 2], &|&thinning| self.judge(placed, Choices { thinning, ..choices }));
+            self.threads.map(&[1, 2], &|&thinning| self.judge(placed, Choices { thinning, ..choices }));
         let all = Vec::from_iter([usual].into_iter().chain(others.into_iter().flatten()));
         let least = all.iter().map(seconds).fold(f64::INFINITY, f64::min);
         let rank = |it: &(Draft, Judgement)| {
