@@ -61,7 +61,7 @@ Forecasts in ms for the main job on 50 + 10 calm machines, with the frames of ea
 | Flat, with relays to the holders | | | 24.3 (2,342) | | 23.3 (3,586) | |
 | Nested | | | 18.6 (1,676) | | | 16.5 (2,252) |
 
-The optimum is flat, so the forecast alone would never leave the old formula. The search now also drafts 0.7 and 0.5 times the owners (`Choices::thinning`). It does not draft more, since those never won in any of these cases. Of those within 10% of the best forecast, it takes the fewest frames. On real machines, 14 owners among 25 took 25.5 ms
+The optimum is flat, so the forecast alone would never leave the old formula. The search now also drafts 0.7 and 0.5 times the owners (`Choices::thinning`). It does not draft more, since those never won in any of these cases. Of those within 10% of the best forecast, it takes the fewest frames. The main job then has 20 owners and `heavy` 35, and a lighter sketch of the main job keeps its 28 on calm hosts. On real machines, 14 owners among 25 took 25.5 ms
 and 22 took 25.6. So **fewer owners cost nothing there, and have shown no gain either.**
 
 | Tried, and not kept | Why |
@@ -86,7 +86,7 @@ just to look ahead. So its small tables, with a few percent of the bytes, left o
 | float32 | **2.11** | 3.01 | 2.28 | 2.17 |
 | bfloat16 | 1.50 | 1.99 | **1.42** | 1.47 |
 
-The bold ones are chosen. They differ little, because the chain runs through the large tables in every form. In a real trace the weights had come after 1.3 s, and the bags' sums after 1.9.
+The bold ones are chosen, and **neither has run on real links,** so the documented command still names the flat one. They differ little, because the chain runs through the large tables in every form. In a real trace the weights had come after 1.3 s, and the bags' sums after 1.9.
 
 ## What to build on it
 
