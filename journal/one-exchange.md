@@ -61,7 +61,7 @@ Forecasts in ms for the main job on 50 + 10 calm machines, with the frames of ea
 | Flat, with relays to the holders | | | 24.3 (2,342) | | 23.3 (3,586) | |
 | Nested | | | 18.6 (1,676) | | | 16.5 (2,252) |
 
-The optimum is flat, so the forecast alone would never leave the old formula. The search now also drafts 0.7 and 0.5 times the owners (`Choices::thinning`). It does not draft more, since those never won in any of these cases. Of those within 10% of the best forecast, it takes the fewest frames. The main job then has 20 owners and `heavy` 35, and a lighter sketch of the main job keeps its 28 on calm hosts. On real machines, 14 owners among 25 took 25.5 ms
+The optimum is flat, so the forecast alone would never leave the old formula. The search now also drafts 0.7 and 0.5 times the owners (`Choices::thinning`). It does not draft more, since those never won in any of these cases. Of those within 10% of the best forecast, it takes the fewest frames. On real machines, 14 owners among 25 took 25.5 ms
 and 22 took 25.6. So **fewer owners cost nothing there, and have shown no gain either.**
 
 | Tried, and not kept | Why |
@@ -71,7 +71,10 @@ and 22 took 25.6. So **fewer owners cost nothing there, and have shown no gain e
 | Relays as one more setting to search | `--keyed 2` took them, for a tenth less by the forecast. But its rows are on the chain, and [relays on the chain](what-real-machines-wait-for.md) were forecast at 52 ms and took 74 |
 | One charge for each hop, in place of the margins between forms | No charge fits the three sittings that we have. Nested was forecast a fifth quicker than flat and was a quarter slower, while direct, with more hops than either, took what is forecast for it |
 
-So levels are still chosen by those margins. A later search must promise 12% to replace a plan, which is why the first one looks for the number of owners.
+**The search found a fault in the forecast.** One plan with owners of rows was forecast at 16.9 ms a step with a chain of 21.9, and its neighbour at 25.1 with a chain of 22.9. We infer that the few simulated commits had come in a burst. Such a plan's
+forecast is now at least its chain. The forecasts on this page are from before that.
+
+Levels are still chosen by the margins between forms. A later search must promise 12% to replace a plan, which is why the first one looks for the number of owners.
 
 On 200 + 50 machines no table could have owners, since the limit was 48 holders. It is now 128. On the steadier half, nested owners with relays are forecast at 60 ms against the striped exchange's 67, with 7,415 frames against 2,701.
 That is the shape of the best prototype there. It is offered only to a later search, and has never run on real machines.
