@@ -61,18 +61,19 @@ Forecasts in ms for the main job on 50 + 10 calm machines, with the frames of ea
 | Flat, with relays to the holders | | | 24.3 (2,342) | | 23.3 (3,586) | |
 | Nested | | | 18.6 (1,676) | | | 16.5 (2,252) |
 
-The optimum is flat, so the forecast alone would never leave the old formula. The search now also drafts 0.7 and 0.5 times the owners (`Choices::thinning`). It does not draft more, since those never won in any of these cases. Of those within 10% of the best forecast, it takes the fewest frames. On real machines, 14 owners among 25 took 25.5 ms
+The optimum is flat, so the forecast alone would never leave the old formula. The search now also charges for each frame, and goes by factors of √2 for up to two steps each way (`Choices::thinning`). The main job then has 20 owners, and `heavy` 25 where it had 50. On real machines, 14 owners among 25 took 25.5 ms
 and 22 took 25.6. So **fewer owners cost nothing there, and have shown no gain either.**
 
 | Tried, and not kept | Why |
 |---|---|
 | The time, times the frames to the power 0.2 | It halved the owners of `dlrm`, for 8% more time. Frames do not matter in a step of 1.4 s |
-| The time, and a charge for each frame (`fc9f4cdc`, `088dd6f0`) | The charge that kept 20 owners for the main job, once far ids had left its links, halved those of `heavy`. Its forecast went from 29.5 ms to 35.9, and its busiest link from 3.1 MB to 4.6 |
+| The fewest frames among forecasts within a tenth of the best | It gave `heavy` 35 owners, which may be better: with 25 its forecast is 35.9 ms against 29.5, and its busiest link has 4.6 MB against 3.1. But forecasts are too noisy for it, as below |
+| That, and no forecast under the chain's time | The main job went back to 28 owners, and `heavy` to 25. Both are in the history just before "Keep the charge for frames" |
 | Relays as one more setting to search | `--keyed 2` took them, for a tenth less by the forecast. But its rows are on the chain, and [relays on the chain](what-real-machines-wait-for.md) were forecast at 52 ms and took 74 |
 | One charge for each hop, in place of the margins between forms | No charge fits the three sittings that we have. Nested was forecast a fifth quicker than flat and was a quarter slower, while direct, with more hops than either, took what is forecast for it |
 
-**The search found a fault in the forecast.** One plan with owners of rows was forecast at 16.9 ms a step with a chain of 21.9, and its neighbour at 25.1 with a chain of 22.9. We infer that the few simulated commits had come in a burst. Such a plan's
-forecast is now at least its chain. The forecasts on this page are from before that.
+**The search found a fault in the forecast.** One plan with owners of rows was forecast at 16.9 ms a step with a chain of 21.9, and its neighbour at 25.1 with a chain of 22.9. We infer that the few simulated commits had come in a burst. **That is not mended.**
+The charge for frames is large enough to outweigh it, so the number of owners owes more to that charge than to the forecast. `heavy` needs a run on real machines with 25 and 50.
 
 Levels are still chosen by the margins between forms. A later search must promise 12% to replace a plan, which is why the first one looks for the number of owners.
 

@@ -23,9 +23,10 @@ const WORTH_MORE_MACHINES: f64 = 0.95;
 const LEAST_SHARE_OF_ROWS: f64 = 0.125;
 /// The number of owners is searched for only if an average machine's frames take this share of a step.
 const LEAST_SHARE_OF_FRAMES: f64 = 0.1;
-/// Of the numbers of owners whose forecasts are within this factor of the best, the one with the fewest frames is taken. Any frame may
-/// be late, which a forecast leaves out, and real machines have shown no difference within it.
-const ALIKE_FORECASTS: f64 = 1.1;
+/// Any frame may be late, which a forecast leaves out. So in that search, frames count this many times more.
+const FRAME_PENALTY: f64 = 4.0;
+/// The search goes at most this far from the usual number of owners, since each step takes as long as a draft.
+const MOST_THINNING: i8 = 2;
 
 /// What a draft should cost.
 type Judgement = (Model, Forecast);
@@ -66,24 +67,28 @@ impl Drafter<'_> {
         }
     }
 
-    /// Tries fewer owners. Relays for their rows are not tried, though they save frames: forecasts are too kind to a further hop.
-    fn refine(&self, placed: &Placed, usual: (Draft, Judgement)) -> (Draft, Judgement) {
-        let (choices, seconds) =
-            (usual.0.choices, |(_, (_, forecast)): &(Draft, Judgement)| forecast.seconds);
-        let framing = usual.0.frames_a_machine() * self.request.costs.link_frame_seconds;
-        if !matches!(choices.form, ExchangeForm::Flat | ExchangeForm::Nested)
-            || framing <= LEAST_SHARE_OF_FRAMES * seconds(&usual)
-        {
-            return usual;
+    /// Tries fewer owners and more, for as long as that gains. Relays for their rows are not tried, though they save frames: forecasts
+    /// are too kind to a further hop.
+    fn refine(&self, placed: &Placed, mut best: (Draft, Judgement)) -> (Draft, Judgement) {
+        let framing = |draft: &Draft| draft.frames_a_machine() * self.request.costs.link_frame_seconds;
+        let score =
+            |(draft, (_, forecast)): &(Draft, Judgement)| forecast.seconds + FRAME_PENALTY * framing(draft);
+        let has_a_choice = matches!(best.0.choices.form, ExchangeForm::Flat | ExchangeForm::Nested)
+            && framing(&best.0) > LEAST_SHARE_OF_FRAMES * best.1.1.seconds;
+        let mut untried = if has_a_choice { vec![1, -1] } else { Vec::new() };
+        while !untried.is_empty() {
+            let usual = best.0.choices;
+            let others =
+                self.threads.map(&untried, &|&thinning| self.judge(placed, Choices { thinning, ..usual }));
+            let all = [best].into_iter().chain(others.into_iter().flatten());
+            best = all.min_by(|a, b| score(a).total_cmp(&score(b))).expect("there is one");
+            let thinning = best.0.choices.thinning;
+            untried = Vec::from_iter(
+                (thinning != usual.thinning && thinning.abs() < MOST_THINNING)
+                    .then(|| thinning + thinning.signum()),
+            );
         }
-        let others =
-            self.threads.map(&[1, 2], &|&thinning| self.judge(placed, Choices { thinning, ..choices }));
-        let all = Vec::from_iter([usual].into_iter().chain(others.into_iter().flatten()));
-        let least = all.iter().map(seconds).fold(f64::INFINITY, f64::min);
-        let rank = |it: &(Draft, Judgement)| {
-            (seconds(it) > ALIKE_FORECASTS * least, it.0.frames_a_machine().to_bits())
-        };
-        all.into_iter().min_by_key(rank).expect("there is the usual one")
+        best
     }
 
     /// What is left to choose among, if the precedent or the placer has settled the form.
