@@ -43,6 +43,9 @@ Only `only_new` had [evidence of copied rows](evidence-of-copied-rows.md).
 A few files suffice here, where they would not for `only_new`. Without it, any read file that is still named is refused already. So a compaction that gets this far has taken or deleted them all, and the first and the last are always sampled.
 A job with a folder for each night pays only for the samples. One that replaces its folder pays for the search too, unless it declares `files_expire`, as the benchmarks do, since their replays have no place for the step that records samples.
 
+**One file that is written over** has always counted as new, and a test holds that for a night that has 99 of the last one's 100 rows. Our first rule refused it. Such a file is now refused only if it has the old one's first rows in order, as after an append.
+So a lone file that is shuffled together with new rows, under its old name, is still trained on again.
+
 **When to sample.** The first version did so before the first batch. In a bucket that puts the first pages of every column of eight files or more ahead of the first window, which is the very wait that the reader had just been rid of.
 It is now done after 1,024 batches or at the loop's end, so step numbers do not depend on time. If a pass is killed sooner and its files are then replaced, there is no evidence, and the next loop refuses until it is told.
 

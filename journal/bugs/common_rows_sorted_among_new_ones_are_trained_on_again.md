@@ -1,6 +1,6 @@
 # Common rows that are sorted among new ones are trained on again
 
-**Still open.** (wrong answer) Copied rows are trained on again if their file has no rare row and they are sorted among new ones, or if the copy lacks most of the sampled rows. Pass `only_new` without `files_expire` for a folder that is compacted, and let a compaction delete its inputs before the night begins.
+**Still open.** (wrong answer) Copied rows are trained on again if their file has no rare row and they are sorted among new ones, if a lone file is reordered under its old name, or if the copy lacks most of the sampled rows. Pass `only_new` without `files_expire` for a folder that is compacted, and let a compaction delete its inputs before the night begins.
 
 **Found** while [the evidence of copied rows](../evidence-of-copied-rows.md) was replaced. It is what remains of [an older bug](sorted_repack_of_a_read_file_is_trained_on_again.md).
 

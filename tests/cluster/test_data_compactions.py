@@ -47,6 +47,7 @@ COMPACTIONS = {
     "dealt out": (["0.parquet", "1.parquet"], {f"p{it}.parquet": np.arange(it, 330, 3) for it in range(3)}),
     "one has expired": (["0.parquet", "1.parquet"], {"all.parquet": np.arange(100, 450)}),
     "folders have gone": (["a/0.parquet", "b/1.parquet"], {"c/all.parquet": np.arange(300)}),
+    "appended to": (["0.parquet"], {"0.parquet": np.arange(300)}),
     "written over": (["0.parquet", "1.parquet"], {"1.parquet": np.arange(100, 450)}),
 }
 
@@ -63,7 +64,7 @@ def test_a_compaction_is_refused_until_the_program_asks_for_its_rows(session, tm
     with pytest.raises(sw.InvalidRequest, match="rows of a file that has been read and is gone"):
         night(session, logs)
     assert (session.read("seen") == once).all()
-    assert night(session, logs, restart=True).sum() == 200 + sum(map(len, after.values()))
+    assert night(session, logs, restart=True).sum() == 100 * len(before) + sum(map(len, after.values()))
 
 
 def test_so_is_one_of_more_files_than_are_sampled_and_a_night_late(session, tmp_path):

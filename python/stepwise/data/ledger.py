@@ -35,6 +35,8 @@ LOCATION = 0
 
 Sample = tuple[int, ...]
 """The sum of the hashes of a file's rows or else 0, and then hashes of its first and its rarest."""
+RUN_WORDS = 3
+"""How much of a sample comes before the rarest rows."""
 
 
 def hash_of(value: Any) -> int:

@@ -13,7 +13,17 @@ from typing import NamedTuple
 import numpy as np
 
 from stepwise.data.heritage import Heritage
-from stepwise.data.ledger import LOCATION, OLD_SAMPLES, Entry, Ledger, Status, hash_of, kind_in, match
+from stepwise.data.ledger import (
+    LOCATION,
+    OLD_SAMPLES,
+    RUN_WORDS,
+    Entry,
+    Ledger,
+    Status,
+    hash_of,
+    kind_in,
+    match,
+)
 from stepwise.data.samples import Sampler
 from stepwise.data.state import Pass, State
 from stepwise.data.survey import File, Survey, is_mendable, mismatch
@@ -270,6 +280,10 @@ class _Past:
                 f"short before it had sampled them, so they may be a compaction of those. {advice}"
             )
         known = [it.sample for it in self._sampled(gone, columns, ()) if it.sample[1:]]
+        if len(gone) == 1 and gone[0].path in {it.path for it in self.entries}:
+            # One file that is written anew each night merges no others, so it is refused only if it has been
+            # appended to. Its rows may well recur otherwise.
+            known = [it[:RUN_WORDS] for it in known]
         if known and (holder := self._wanted.sampler.find_holder(columns, new, known)) is not None:
             raise Refusal(
                 f"has new files such as {self.files[holder].name} with rows of a file that has been read and "
