@@ -101,7 +101,8 @@ pub(crate) fn place(
 /// The root is best with the dense variables: the step starts there, and what it fetches can come back with the gradients.
 ///
 /// Feeds would crowd that machine's link. They enter beside a table that is spread over several machines, since each of those has a
-/// frame for every replica's anyway, and launches then pass through no replica's machine. Failing that they enter beside replicas.
+/// frame for every replica's anyway, and launches then pass through no replica's machine. Failing that they enter beside replicas. So they
+/// do where all share one host, since the holders' agents are the busiest there.
 fn choose_root(
     flow: &Flow,
     room: &mut Room,
@@ -118,6 +119,7 @@ fn choose_root(
     let idlest = tasks.iter().min_by(|a, b| a.spare.cmp(&b.spare).then(a.load.total_cmp(&b.load)));
     let is_spread = |tasks: &[TaskId]| tasks.iter().any(|task| task.machine != tasks[0].machine);
     let table = homes.iter().find(|it| is_spread(it) && spreads.iter().flatten().any(|it| is_spread(it)));
+    let table = table.filter(|_| flow.costs.shared_cores.is_none());
     let beside_table =
         table.and_then(|it| it.iter().rfind(|it| Some(it.machine) != home.map(|it| it.machine)));
     let task =
