@@ -42,6 +42,38 @@ One step of the real run, on busy hosts. Times are seconds after the last machin
 The planner's order has two faults of its own. Urgency is the longest path to the end of *this* step, so it does not know that the small tables and the first layers are needed first in the next: the largest and last layer's gradient is made first.
 And a machine's eight towers all run at once on its four cores, so none ends early.
 
+## Slices and priorities: built, and taken out again
+
+Both changes are in the history, and `512da646` takes them out. They gained nothing that we could show, and **neither has run on real machines.** No bit changed: all runs of one model had the same losses.
+
+**Pacing (`1e5f4e94`).** Priorities within a link would do little, since the queue that matters is the machine's cable, and the kernel holds it. So an agent leaves only about 4 MB unacknowledged over all its links, and 256 KB on each.
+Both windows grow with what has lately been acknowledged, so no speed is declared. The rest waits in the agent, oldest step first, and goes in slices. Frames under 48 KB overtake everything, and loopback is not paced.
+In a model of one cable with 60 links, the first ten links' bytes are through after 118 ms in place of 640, and the cable stays full. Stalled links first starved all others there, so bytes stop counting after 100 to 200 ms.
+
+**Order (`15946fff`).** In a step with large tensors, urgency goes on through what the step writes to the end of the next step.
+
+**Method.** Twelve compute and two parameter machines were network namespaces on 10 cores of a busy box, with cables capped at 1 Gbit/s by the kernel. One build at `opt-level=1` had a switch for each change.
+With `dlrm` itself the towers took 1.5 s of a step of 2.2 there, and pacing changed nothing: 2,190 and 2,350 ms against 2,200 and 2,290. So the model below has a sixteenth of the examples on a machine and four tables 64 times as wide.
+Its links then carry what they do at full size: 142 MB from a compute machine, and 100 MB of sums each way for a parameter machine.
+
+| Median ms between commits, runs of 10 steps in turns | Neither | Pacing | Order | Both |
+|---|---|---|---|---|
+| Equal machines | 2,287; 2,176; 2,286 | 2,249; 2,307 | 3,109 | 2,665; 2,297; 2,339 |
+| The planner leaves out one machine's tasks, so shares are uneven | 2,574 | 2,496 | | 2,406 |
+| One machine's tasks share a core with four busy loops | 2,126; 1,975 | 2,106; 2,108 | | 2,271; 2,139 |
+
+The build was of before shares by speed. The box was shared, and the two worst runs came one after the other, so we do not trust the 3,109. The busy loops did not lengthen a step, so **the case of one late machine was never reproduced here.**
+
+**The wrong guess** was that order matters whenever links are full. With equal machines the trace is already the hand's schedule: the second table's gradients end after 1.24 s, its update takes 0.26, its sums 0.43 and the towers 0.1 until their next gradients.
+Only a parameter machine's link decides that, and 30 MB of dense sums for the shards share it here, against 6 at full size. Order matters where *one sender* is the bottleneck, as in the real trace above.
+
+**What to do next,** in order:
+
+1. Time both commits on 60 machines. By the real trace, pacing could bring the towers' start forward by up to 0.6 s behind a late machine. Shares by speed may have removed that machine by then.
+2. Give each send a rank that holds across steps. By step alone, the sums that only the shards wait for go before the next step's weights.
+3. Saves were not touched. Their bytes leave from the tasks, on sockets that the agent does not see, so they need a window that the agent lends them.
+4. Below 1.73 s, only smaller parts of tables or staggered machines help.
+
 ## The first step
 
 Three runs on the same machines, one after another, took 29.6, 23.9 and 16.9 s from an empty workspace to the first result.
