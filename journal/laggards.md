@@ -8,7 +8,7 @@ Running a late machine's work on another hides that, but only if nothing else wa
 ## What holds already
 
 - Launches and "staged" pass only through machines with shards, so a machine with replicas is a leaf of that tree. The exceptions are cuts, and more than 32 machines for each holder.
-- A receive takes its first transfer and drops any other (`Run::receive`). One for a step that has ended here waits in `early` until the watermark passes it.
+- A receive takes its first transfer and drops any other (`Run::receive`). One for a step that has ended here is dropped, and fragments are put together for each sender apart. [Twins](twins.md) use this.
 - A transfer names its workspace, epoch and ticket, and `is_live` refuses those that have committed or been aborted. Tickets are never used again within an epoch.
 - The directory picks far ids out of the ids that were first sent. So whoever runs a leaf needs only marks, far rows and owners' values, and answers nothing before its gradients, apart from its near ids.
 
@@ -48,7 +48,7 @@ against that machine, and fails the attempt only when every machine of the part 
 | A machine that has not acknowledged an abort is left out of the table until it has | The leader now waits for every answer before it launches again. A laggard's frames of aborted tickets are refused by `Abort::has_ended` at each receiver, so only the receivers need answer | An abort while a machine is frozen |
 | A broken link to an excused machine is reported, and ends no epoch | Its lost frames only make incomplete runs | Epochs are counted |
 
-Three things in the agent assume one sender for each receive. `Reassembly` must be keyed by the peer as well. `FanIns` sleeps on the peer that came last, and must listen to every machine of a doubled part.
+Two things in the agent need care. `FanIns` sleeps on the peer that came last, and must listen to every machine of a doubled part.
 `Piggyback` counts the steps that are running on its own machine, so a laggard would hold its ids for longest just when it is behind: it should hold nothing for a step that the watermark has passed.
 
 ## Digests

@@ -91,6 +91,7 @@ On 25 machines, **one machine was last in 17 of 23 steps,** by 12 ms, because it
 | The same, with every agent frozen as a real machine was | 1,687, 1,936, 1,926: 65 to 68% | 2,038, 2,089, 1,988: 66 to 73% |
 
 The target for the last row was 85%, which needs the work of stalled machines to be repeated. Feeds seem to have lost 6% by entering at a holder, so on one host they enter beside replicas again. That was not timed afresh.
+With each of 16 machines frozen for a tenth of the time, a step took 5.6 times as long as a calm one before and 5.5 after, in one run each. The target of 2 needs repeated work too.
 
 ## Wrong guesses
 
