@@ -248,7 +248,7 @@ def _require_word(session: Session, wanted: _Record, name: str | None = None) ->
     began = {info.name: info.provenance for info in session.variables()}
     source, fit = began.get(table.name), table.graph._warm_starts.fit_of(table.name)
     is_copy = source and source.workspace and "Moved" not in (fit or ())
-    is_older = is_copy or (notes.found.get(table.name) and session._history_after(0))
+    is_older = is_copy or (notes.found.get(table.name) and _may_have_had_other_ids(session, wanted))
     if wanted.hashes and is_older and not began.get(name or ""):
         raise graph_error(
             f"variable {table.name!r}",
@@ -257,6 +257,17 @@ def _require_word(session: Session, wanted: _Record, name: str | None = None) ->
             "Under another hash nearly every id would get another's row. If every count and offset is what "
             "its rows are for, set `graph.hashes_unchanged = True` before the compile, which records them",
         )
+
+
+def _may_have_had_other_ids(session: Session, wanted: _Record) -> bool:
+    """A remainder by all its rows leaves plain ids as they are. Only an earlier release could have used
+    another with no record, and a table that has been through an upgrade has been saved."""
+    table = wanted.table
+    if not session._history_after(0):
+        return False
+    if any(it != Hash(len(table), 0, False, True) for it in wanted.hashes) or wanted.is_absolute:
+        return True
+    return bool(session.checkpoints()) and table.name in {it.name for it in session.saved_variables()}
 
 
 def _record_unreserved(session: Session, graph: Graph, absent: dict[str, _Record], held: set[str]) -> None:
