@@ -67,4 +67,4 @@ def test_a_trace_says_that_its_step_failed(cluster):
         assert "failed: gather" in trace.perfetto
         coming = session.trace(1)
         step.run({"ids": [1]})
-        assert str(coming.result()).startswith("The critical path")
+        assert str(coming.result()).startswith("A traced step took")

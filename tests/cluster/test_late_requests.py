@@ -79,9 +79,12 @@ class Export(Scenario):
     def check(self, _):
         self.require(2, self.command("anyone"))
 
+    def base(self):
+        """What a delta is read onto."""
+
     def require(self, value, repetition=None):
         """A write that comes after the end may leave a spare file, until the next run."""
-        lots = [it.rows for it in sw.serving.read(self.url("out")) if it.name == "t"]
+        lots = [it.rows for it in sw.serving.read(self.url("out"), onto=self.base()) if it.name == "t"]
         assert only_value(lots) == value and sum(map(len, lots)) == 256
         if repetition:
             stepwise(*repetition)
@@ -90,6 +93,13 @@ class Export(Scenario):
 
 class Delta(Export):
     flags = ("--since", "a")
+
+    def prepare(self):
+        stepwise(*self.export(self.url("base"), "a"))
+        super().prepare()
+
+    def base(self):
+        return self.url("base")
 
 
 class RivalExport(Export):

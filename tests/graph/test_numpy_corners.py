@@ -30,7 +30,9 @@ def test_the_gradient_goes_through_distinct_values():
 def test_bags_are_pooled_whatever_the_shape_of_a_row(row, mode):
     values, ids, weights = sample((5, *row)), np.array([[0, 1], [4, 3]]), sample((2, 2))
     table = sw.Graph().variable("table", values.shape, "float64", values)
-    expected = np.einsum("ij,ij...->i...", weights, values[ids]) / (2 if mode == "mean" else 1)
+    expected = np.einsum("ij,ij...->i...", weights, values[ids])
+    if mode == "mean":
+        expected /= weights.sum(axis=1).reshape(-1, *[1] * len(row))
     assert_same(evaluate(sw.nn.embedding_bag(table, ids, mode=mode, weights=weights)), expected)
     ragged = sw.nn.embedding_bag(table, ids.ravel(), [2, 2], mode=mode, weights=weights.ravel())
     assert_same(evaluate(ragged), expected)
