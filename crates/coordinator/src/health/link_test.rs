@@ -1,7 +1,7 @@
 //! Finds out whether a machine that has been left idle for its lateness is still behind a thin link.
 //!
-//! Such a link is prompt while nothing crosses it. So before the machine is taken back, one ping to it follows some padding, which it sends
-//! back. So does one to a machine that is not late, since the leader's own link may be the thin one.
+//! Such a link is prompt while nothing crosses it. So before the machine is taken back, a few pings to it follow some padding, which it sends
+//! back. So do those to a machine that is not late, since the leader's own link may be the thin one.
 
 use std::time::Duration;
 
@@ -14,10 +14,13 @@ pub const PADDING_BYTES: usize = 128 << 10;
 pub const RETEST_AFTER: Duration = Duration::from_secs(3);
 /// A machine is taken back if its link's test has shown nothing in this long.
 const LONGEST_TEST: Duration = Duration::from_secs(5);
+/// A link must pass so many times running, since a stall of the other machine would let any link pass.
+const ROUNDS: u32 = 3;
 
 #[derive(Debug)]
 pub struct LinkTest {
     began: Duration,
+    rounds_passed: u32,
     /// The machine in question, and the one that it is compared with.
     trips: [(MachineId, Trip); 2],
 }
@@ -31,7 +34,7 @@ enum Trip {
 
 impl LinkTest {
     pub fn new(subject: MachineId, reference: MachineId, now: Duration) -> Self {
-        Self { began: now, trips: [subject, reference].map(|machine| (machine, Trip::Due)) }
+        Self { began: now, rounds_passed: 0, trips: [subject, reference].map(|machine| (machine, Trip::Due)) }
     }
 
     pub fn subject(&self) -> MachineId {
@@ -50,6 +53,12 @@ impl LinkTest {
                 *trip = Trip::Took(now - at);
             }
         }
+        if let [(_, Trip::Took(own)), (_, Trip::Took(usual))] = self.trips
+            && !stands_out(own, usual)
+        {
+            self.rounds_passed += 1;
+            self.trips.iter_mut().for_each(|(_, trip)| *trip = Trip::Due);
+        }
     }
 
     /// Whether the link is thin, once that is known.
@@ -59,10 +68,8 @@ impl LinkTest {
             Trip::SentAt(at) => now - at,
             Trip::Took(time) => time,
         });
-        let is_thin = stands_out(own, usual);
-        // The other trip can only become longer.
-        let is_known = matches!(self.trips[usize::from(is_thin)].1, Trip::Took(_));
-        is_known.then_some(is_thin).or((now - self.began >= LONGEST_TEST).then_some(false))
+        let is_thin = matches!(self.trips[1].1, Trip::Took(_)) && stands_out(own, usual);
+        (is_thin || self.rounds_passed >= ROUNDS || now - self.began >= LONGEST_TEST).then_some(is_thin)
     }
 }
 
@@ -70,15 +77,18 @@ impl LinkTest {
 mod tests {
     use super::*;
 
-    /// The verdict, and the millisecond at which it comes, if the two trips take so many.
-    fn verdict(trips_ms: [u64; 2]) -> (bool, u64) {
+    /// The verdict, and the millisecond at which it comes, if the two trips take so many in each round.
+    fn verdict(trips_ms: impl Fn(u32) -> [u64; 2]) -> (bool, u64) {
         let machines = [MachineId(0), MachineId(1)];
-        let mut test = LinkTest::new(machines[0], machines[1], Duration::ZERO);
-        assert!(machines.iter().all(|&it| test.note_ping(it, Duration::ZERO)));
-        assert!(!test.note_ping(machines[0], Duration::ZERO));
-        let at = |ms| {
+        let (mut test, mut ends) = (LinkTest::new(machines[0], machines[1], Duration::ZERO), [0; 2]);
+        let at = |ms: u64| {
             let now = Duration::from_millis(ms);
-            machines.iter().zip(trips_ms).filter(|it| it.1 == ms).for_each(|it| test.note_answer(*it.0, now));
+            (0..2).filter(|&at| ends[at] == ms).for_each(|at| test.note_answer(machines[at], now));
+            for at in 0..2 {
+                if test.note_ping(machines[at], now) {
+                    ends[at] = ms.saturating_add(trips_ms(test.rounds_passed)[at]);
+                }
+            }
             Some((test.verdict(now)?, ms))
         };
         (0..).find_map(at).unwrap()
@@ -87,11 +97,12 @@ mod tests {
     #[test]
     fn a_link_is_thin_only_beside_a_wider_one_and_no_silence_holds_the_verdict_up() {
         const NEVER: u64 = u64::MAX;
-        assert_eq!(verdict([6, 5]), (false, 6));
-        assert_eq!(verdict([100, 5]), (true, 20));
-        assert_eq!(verdict([NEVER, 5]), (true, 20));
-        assert_eq!(verdict([400, 300]), (false, 400));
-        assert_eq!(verdict([100, NEVER]), (false, 100));
-        assert_eq!(verdict([NEVER, NEVER]), (false, 5000));
+        assert_eq!(verdict(|_| [6, 5]), (false, 18));
+        assert_eq!(verdict(|_| [100, 5]), (true, 20));
+        assert_eq!(verdict(|_| [NEVER, 5]), (true, 20));
+        assert_eq!(verdict(|_| [400, 300]), (false, 1200));
+        assert_eq!(verdict(|round| [100, if round == 0 { 80 } else { 5 }]), (true, 120));
+        assert_eq!(verdict(|_| [100, NEVER]), (false, 5000));
+        assert_eq!(verdict(|_| [NEVER, NEVER]), (false, 5000));
     }
 }

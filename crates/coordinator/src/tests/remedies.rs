@@ -219,6 +219,24 @@ fn shards_leave_a_late_machine_that_goes_on_holding_the_steps_up() {
 }
 
 #[test]
+fn steps_that_have_collapsed_give_way_to_a_late_machines_shards_for_some_seconds_only() {
+    let mut job = Job::new(3, 1);
+    job.run_calmly(64, 150);
+    job.world.agents.iter_mut().for_each(|agent| agent.passes = Some(Vec::new()));
+    let is_urgent = |order: &ChoreOrder| matches!(&order.chore, Chore::Copy(pass) if pass.is_urgent);
+    let mut steps = 0..40;
+    while !job.world.agents.iter().flat_map(|agent| agent.passes.iter().flatten()).any(is_urgent) {
+        steps.next().expect("its shards should have set out");
+        job.step(750, &[PARAMETER]);
+    }
+    job.world.submit(&mut job.client, "next");
+    job.world.pass(seconds(5));
+    assert!(job.world.take_launches().is_empty());
+    job.world.pass(seconds(4));
+    assert_eq!(job.world.take_launches().len(), 1);
+}
+
+#[test]
 fn an_only_copy_stays_on_a_late_machine_that_costs_the_steps_little() {
     for (steps, step_ms) in [(200, 150), (16, 300)] {
         let mut job = Job::new(3, 1);
