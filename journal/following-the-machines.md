@@ -71,7 +71,28 @@ must copy every argument, and cannot know how to put back a result that has no r
 
 ## Figures
 
-With 64 replicas on 8 machines of one task, and two of those held to half speed, steps went from 411 ms to about 650, and to 486 from the eighth step on. That is one run.
+Each is three runs in turns. The first two are runs of 10 and 12 s with no saves, on a quiet box of 32 cores, of `088dd6f0` and `563f25b2`. The others are on a very busy box.
+
+| | Before | After |
+|---|---|---|
+| The main job, calm, in steps a minute | 3,169, 4,516, 4,536 | 4,200, 4,500, 4,552 |
+| With its agents frozen as 60 real machines were, and `--fewer-machines` | 2,681, 2,762, 2,814 | 4,072, 4,218, 4,220, on 25 compute machines |
+| A parameter machine at 20 Mbit/s: the step after 25 s, over that with it drained | 5.0, 5.1, 8.1 | 1.03, **3.98**, 1.00 |
+| One replica of 16 with ten times the ids, over even batches, with `balance=` | 4.4, measured earlier | 1.08, 1.07, 1.08 |
+
+The second row is the first choice and the recasts together. Neither those nor the change with no pause was timed by itself.
+
+**Shares.** With 64 replicas on 8 machines of one task, and two of those held to half speed, a debug build's steps went from 411 ms to about 650, and to 486 from the eighth step on. The ideal is 470.
+In three later runs that ended after 8 or 9 slow steps, with samples covering 2 s, the new shares had not yet come, or only in the last step.
+
+**The thin link is not reliable yet.** In nine more runs at a load of over 100, the shards left within 15 s in five, after 45 s in one, and not within 40 s in three. In the slow one the streams failed and began again, probably at the
+side links' 5 s of silence. We infer that in the three the machine came to count as flapping, which has no trial and so no move. All five quick ones began to level shards back to it, for which the link must now pass three times. That change has only its unit tests.
+
+**On 60 real machines there is no gain to show.** With the planner's choice of machines, three turns made 1,404, 2,569 and 3,644 steps a minute, against 2,550, 3,872 and 2,182 for `3369f216`. Other changes are in that too, and hosts drifted.
+The leader's log has a recast every 2 to 8 s, of which about one in four was taken, and no failed trial. Two things need explaining.
+
+- Twice the forecast rose to 70 ms and no recast could lower it. A late parameter machine would do that. In a traced run, one machine was last in 17 of 23 steps and stayed in the plan.
+- On all tasks, several recasts were forecast to be 15 to 30% *slower* than the plan that they came from. Shares that the small model likes and the forecast does not would do that, and would hide better owners.
 
 ## Left undone
 
@@ -80,4 +101,4 @@ With 64 replicas on 8 machines of one task, and two of those held to half speed,
 - A slow machine should send its smaller sum to the machine that has taken its block, which would save that one a gradient on its uplink.
 - An agent says that it has a plan before its new links are up, and a new plan's first steps have no predecessors. So a change still costs a few slow steps.
 - The steps in flight finish on the old shares. Memory for steps in flight is counted by plan, so two plans can briefly take more than one.
-- None of the planner's side has run on real machines.
+- Shares by speed have not been timed on `dlrm`, or on real machines.
