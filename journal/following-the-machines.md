@@ -83,13 +83,13 @@ Each is three runs in turns. The first two are runs of 10 and 12 s with no saves
 The second row is the first choice and the recasts together. Neither those nor the change with no pause was timed by itself.
 
 **Shares.** With 64 replicas on 8 machines of one task, and two of those held to half speed, a debug build's steps went from 411 ms to about 650, and to 486 from the eighth step on. The ideal is 470.
-In three later runs that ended after 8 or 9 slow steps, with samples covering 2 s, the new shares had not yet come, or only in the last step.
+In three later runs that ended after 8 or 9 slow steps, with samples covering 2 s, the new shares had not yet come, or only in the last step. In a longer one, steps went from about 860 ms to 470 at the fifteenth.
 
 **The thin link is not reliable yet.** In nine more runs at a load of over 100, the shards left within 15 s in five, after 45 s in one, and not within 40 s in three. In the slow one the streams failed and began again, probably at the
 side links' 5 s of silence. We infer that in the three the machine came to count as flapping, which has no trial and so no move. All five quick ones began to level shards back to it, for which the link must now pass three times. That change has only its unit tests.
 
 **On 60 real machines there is no gain to show.** With the planner's choice of machines, three turns made 1,404, 2,569 and 3,644 steps a minute, against 2,550, 3,872 and 2,182 for `3369f216`. Other changes are in that too, and hosts drifted.
-The leader's log has a recast every 2 to 8 s, of which about one in four was taken, and no failed trial. Two things need explaining.
+The leader's log has a recast every 2 to 8 s, of which about one in four was taken. Two plans failed their trials in the whole sitting. Two things need explaining.
 
 - Twice the forecast rose to 70 ms and no recast could lower it. A late parameter machine would do that. In a traced run, one machine was last in 17 of 23 steps and stayed in the plan.
 - On all tasks, several recasts were forecast to be 15 to 30% *slower* than the plan that they came from. Shares that the small model likes and the forecast does not would do that, and would hide better owners.
