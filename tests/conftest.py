@@ -26,7 +26,15 @@ SLOWEST = (
 )
 
 # The folders and files that `./check --quick` runs.
-QUICK = {"tests", "graph", "test_session"}
+QUICK = {
+    "tests",
+    "graph",
+    "torch_programs",
+    "test_session_calls",
+    "test_first_use",
+    "test_explain",
+    "test_bags",
+}
 
 
 @pytest.hookimpl(tryfirst=True)

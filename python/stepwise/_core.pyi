@@ -23,6 +23,7 @@ __all__ = [
     "export_checkpoint",
     "hashes_of",
     "keys_of",
+    "memory_bytes",
 ]
 __version__: str
 HISTORY_PAGE: int
