@@ -140,3 +140,13 @@ Each was seen once or only read in the code, and has since been tried. [Others h
 | Untying two weights starts the second afresh | Read only. It is a new variable, and the workspace records no ties. The guide now says so |
 | A saved TorchScript of a served table by key does not load | A loud limit, which the guide states |
 | Two training programs that alternate a matrix's width under one input name add an `offsets-N` at each compile | Seen by a tester, and not changed. Each is a few hundred bytes, and a drop of `NAME/hashed` clears them |
+
+## Five leads at `3369f216`
+
+| Lead | What came of it |
+|---|---|
+| Repeated restores had become slow | [A bug in the client](bugs/each_restore_lists_every_earlier_loss.md), and fixed |
+| Any key with `-evaluation-` was taken for an evaluation's | [A step now declares its kind](what-a-rerun-must-not-pass-over.md) |
+| Pending gradients pass a quota with one step in flight | True: a lone step passes it by its own gradient. It is not fixed, and the README says so |
+| The judge's `slow_saves`, seed 6164: 33 of 318 saves got `OutcomeUnknown`, two after 34 s | Run once more, on a debug build of `8b7f520b` at a load of about 100: 15 of 314, the longest after 29.3 s, and no violation. That neither shows nor rules out the 34 s |
+| The leader's processor time rose by 7 to 15% | Not looked into |
