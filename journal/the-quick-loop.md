@@ -11,7 +11,7 @@ A first install took 52 core-minutes, or 4 min 8 s on 32 cores, and its two prog
 | One set of features for the executable and the extension | `parquet`, `object_store`, `tokio`, `rustls` and every crate of ours that both use had been compiled twice. With no line tables as well, a cold build of both takes **35 core-minutes** |
 | `./check --quick` | With nothing to build, **160 s** for 2,880 tests and every linter, at a load of 65 or more. It was not timed on a quiet box. Four test programs take 139 s of that, one after another |
 
-**The install is not halved.** It is a third less, in one run each, and was not timed on four cores. The two thin links are the largest part of what is left.
+**The install is not halved.** It is a third less, in one run each: on a quiet box of 32 cores, a first `uv sync` took 160 s against 256. It was not timed on four cores. The two thin links are the largest part of what is left.
 No one crate dominates the 58 MB of code: 18 are the standard library's generics, and 5 are the kernels for three instruction sets. What LTO gains has never been measured, and that is the next thing to try.
 
 **Options that lost.** An environment variable that picks the wheel's profile would have been one mechanism, but maturin then packs a wheel and runs Cargo a second time at each edit.

@@ -73,6 +73,28 @@ With 4 in flight and no save, 107 s made 11.7, or **4.5 s a step,** and so did 4
 Up to the 90%, compute machines were 29% computing, 21% sending and 50% waiting: 37% for transfers between others, and 9% for others' replicas. Parameter machines were 10%, 8% and 82%. Nothing was on disk.
 **The long tail is 1.5 s, and one machine was last in five of the six steps.** It took three times as long as the median over the same work, and was not marked as slow. The 1.4 s after it are that machine's link: see [overlap](overlap.md).
 
+## After the first changes of design
+
+[One tree](one-exchange.md), [far rows and launches off the chain](off-the-chain.md) and [plans that follow their machines](following-the-machines.md) together have made **no gain that real machines show.** The second of those pages has the new table.
+
+On a quiet box of 32 cores, in turns, with runs of 7 to 12 s and no replays. The first turn's host was busier.
+
+| Steps a minute | `3369f216` | `f7cb3e15` | Medians |
+|---|---|---|--:|
+| `larkspur` | 3,265, 4,331, 4,158 | 4,094, 4,600, 4,132 | -1% |
+| With agents frozen as real machines were | 2,429, 2,781, 2,636 | 2,655, 2,829, 2,649 | +1% |
+| `heavy` | 1,475, 1,725, 1,597 | 1,463, 1,752, 1,595 | 0% |
+| `gangs` | 11,466, 12,591, 12,434 | 11,945, 12,869, 11,961 | -4% |
+| `--copies 2` | 2,313, 3,742, 3,496 | 3,285, 3,565, 3,388 | -3% |
+| `--input parquet` | 3,911, 4,307, 3,769 | 3,886, 4,006, 3,879 | -1% |
+| `--keyed 2` | 3,606, 3,899, 3,614 | 3,488, 3,464, 3,489 | **-3.5%** |
+| `--delay 2` | 4,018, 4,574, 4,139 | 4,034, 4,194, 4,206 | +1% |
+
+Only `--keyed 2` lost in every turn, and its cause is not known. With frozen agents, all tasks still make 64% of the calm rate, where 85% is wanted.
+
+**What stands in the way.** A step still waits for every compute machine, and one late machine was last in 17 of 23 traced steps. Twins send early, but [a commit waits for both](twins.md). So the next change is [commits that pass a laggard](laggards.md).
+Before that, time the planner's choice on real machines with and without planning again: it was slower than `3369f216` in two turns of three.
+
 ## How a trace makes the table
 
 **Problem.** The first tables came from a script that knew the main job: it looked for `matmul` and `keep`. And a trace gave up after 10 s, so with 8 steps of `dlrm` in flight it ended before any traced step had run its towers.
