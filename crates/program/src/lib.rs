@@ -2,12 +2,14 @@
 //!
 //! Both sides depend on this crate, so that a worker need not compile the planner.
 
+mod backups;
 mod place;
 mod plan;
 mod precedent;
 mod program;
 mod takeover;
 
+pub use backups::{Backup, Repeats};
 pub use place::{MachineId, Place, TaskId, TaskSpec};
 pub use plan::{ExchangeForm, Homes, MachinePlan, Placer, Standbys};
 pub use precedent::{Choices, Precedent};

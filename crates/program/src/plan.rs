@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeId, MachineId, Place, Program, TaskId};
+use crate::{EdgeId, MachineId, Place, Program, Repeats, TaskId};
 
 /// The task that holds each of a variable's shards.
 pub type Homes = Vec<TaskId>;
@@ -67,6 +67,9 @@ pub struct MachinePlan {
     pub agent: Program,
     /// The program of each task that has one, by its index.
     pub tasks: BTreeMap<u16, Program>,
+    /// The plan's backups.
+    #[serde(default)]
+    pub repeats: Repeats,
 }
 
 impl MachinePlan {
@@ -77,6 +80,7 @@ impl MachinePlan {
             children: self.children.clone(),
             peers: self.peers.clone(),
             tasks: self.tasks.keys().map(|&index| (index, Program::default())).collect(),
+            repeats: self.repeats.outline(),
             ..Self::default()
         }
     }

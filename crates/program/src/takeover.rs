@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, EdgeId, MachineId, MachinePlan, Place, Program, Register, Slot, TaskId};
+use crate::{Action, EdgeId, MachineId, MachinePlan, Place, Program, Register, Repeats, Slot, TaskId};
 
 /// One machine's taking over of another's part.
 ///
@@ -48,7 +48,10 @@ impl Takeover {
     }
 
     /// Changes the part of any machine to suit. The heir's and the lost machine's then go to [`Self::merge`].
+    ///
+    /// The plan is left with no backups, since their guests would no longer be copies.
     pub fn readdress(self, part: &mut MachinePlan) {
+        part.repeats = Repeats::default();
         agents_sends(part).for_each(|(to, edge)| self.readdress_send(to, edge));
         part.parent = part.parent.map(|parent| self.successor(parent));
         let displaced = if self.is_heir_above { self.lost } else { self.heir };

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
-use stepwise_program::{EdgeId, ShardRef, TaskId};
+use stepwise_program::{EdgeId, MachineId, ShardRef, TaskId};
 use stepwise_tensor::Tensor;
 
 use crate::allowance::Priority;
@@ -40,6 +40,10 @@ pub struct Launch {
     /// A leader before protocol 13 cannot ask for it, and so always allows it.
     #[serde(default = "always")]
     pub may_spill: bool,
+    /// The [excused](stepwise_program::Repeats::excused) machines that are to be sent nothing of this step, ascending. Their parts
+    /// start on their backups at once.
+    #[serde(default)]
+    pub absent: Box<[MachineId]>,
 }
 
 fn always() -> bool {

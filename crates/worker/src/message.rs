@@ -98,7 +98,7 @@ pub enum FromTask {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// Down the plan's tree: start a step.
-    Launch(Launch),
+    Launch(Box<Launch>),
     /// Tensors for a step.
     Transfer(Transfer),
     /// The next elements of a transfer that is too large to go at once, as a vector for each tensor that they are of.

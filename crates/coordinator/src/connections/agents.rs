@@ -61,6 +61,7 @@ impl Coordinator {
                 }
             }
             Report::UnfinishedCopies(copies) => self.note_unfinished_copies(machine, copies),
+            Report::BackupFailed(..) | Report::Disagreed(_) | Report::Tallies(..) => {}
             Report::AwaitsReadiness => self.cx.members.machines[machine.index()].awaits_readiness = true,
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::Relayed(heartbeats) => self.relayed(machine, heartbeats),

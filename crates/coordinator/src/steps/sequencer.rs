@@ -337,6 +337,7 @@ impl Steps {
             trace,
             reader: route.writes.is_empty().then_some(session),
             may_spill: plans.may_spill(step.planned.fingerprint),
+            absent: Box::default(),
         };
         cx.command_at_once(route.root, Command::Launch(launch, step.fed(cx)));
         let (outcome, parcel, reserved_number, is_withdrawn) = Default::default();

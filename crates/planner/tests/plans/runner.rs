@@ -96,6 +96,7 @@ pub fn launch_of(key: StepKey, plan: PlanId, versions: Vec<Version>) -> Launch {
         trace: None,
         reader: None,
         may_spill: false,
+        absent: Box::default(),
     }
 }
 

@@ -5,6 +5,7 @@
 //! so that nobody waits behind another workspace's bulk data. When the connection breaks, anything may have been lost: the agent uninstalls its plans and drops its chores
 //! and running steps, but never a shard, and the leader starts new epochs.
 
+mod backups;
 mod chores;
 mod command;
 mod epochs;
@@ -13,6 +14,7 @@ mod joining;
 mod plans;
 mod report;
 
+pub use backups::*;
 pub use chores::*;
 pub use command::*;
 pub use epochs::*;

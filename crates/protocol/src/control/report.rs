@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_program::{MachineId, TaskId};
 use stepwise_tensor::Tensor;
 
+use super::backups::{Disagreement, Tally};
 use super::chores::{ChoreError, ChoreOutput};
 use super::heartbeats::{Health, RelayedHeartbeat};
 use super::joining::Join;
@@ -108,6 +109,12 @@ pub enum Report {
     Occupancy(u16, WorkspaceId, Vec<(ShardId, u64)>),
     /// The new copies that a task was sending when the last connection ended. It precedes that task's first [`Report::Holding`].
     UnfinishedCopies(Vec<UnfinishedCopy>),
+    /// This machine could not run a step of this part, which is its guest, for a reason that another host need not have.
+    BackupFailed(StepKey, MachineId, Failure),
+    /// Two hosts of a part have sent this machine different bits.
+    Disagreed(Disagreement),
+    /// Follows a heartbeat, if a plan with backups has run since the last.
+    Tallies(WorkspaceId, Vec<Tally>),
 }
 
 /// A copy that is likely to go on from where it was, if a stream is soon opened to the same task.

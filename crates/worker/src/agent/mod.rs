@@ -332,7 +332,7 @@ impl Agent {
     /// Hears from another agent.
     pub fn peer_said(&mut self, peer: MachineId, message: PeerMessage) {
         match message {
-            PeerMessage::Launch(launch) => self.launch(launch, Vec::new()),
+            PeerMessage::Launch(launch) => self.launch(*launch, Vec::new()),
             PeerMessage::Transfer(transfer) => self.deliver(Some(peer), transfer),
             PeerMessage::Fragment(head, tensors) if self.executor.is_live(head.key) => {
                 let key = head.key;

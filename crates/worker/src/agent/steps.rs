@@ -122,7 +122,7 @@ impl Agent {
         let mut awaited = vec![Place::Agent(machine)];
         for &child in &part.plan.children {
             awaited.push(Place::Agent(child));
-            self.outputs.push(AgentOutput::Peer(child, PeerMessage::Launch(launch.clone())));
+            self.outputs.push(AgentOutput::Peer(child, PeerMessage::Launch(launch.clone().into())));
         }
         for &(index, wake) in &part.tasks {
             awaited.push(Place::Task(TaskId { machine, index }));

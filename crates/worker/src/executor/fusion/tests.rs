@@ -53,6 +53,7 @@ impl Bench {
             trace: None,
             reader: None,
             may_spill: false,
+            absent: Box::default(),
         };
         assert!(self.executor.launch(&launch, vec![]));
     }
