@@ -43,6 +43,7 @@ from stepwise._ops.reductions import *
 from stepwise._session.allowances import allow, revoke
 from stepwise._session.base import Session
 from stepwise._session.maintenance import drain
+from stepwise._session.placers import Exchange
 from stepwise._session.records import Checkpoint, Commit, DamagedPart, Result, SavedVariable, VariableInfo
 from stepwise._session.remote import RemoteSession, connect
 from stepwise._session.serial import serial
@@ -153,7 +154,7 @@ __all__ = [
     "when",
     "while_loop",
 ]  # fmt: skip
-__all__ += ["Cause", "Evaluation", "Keyed", "SlowStep", "evaluate"]
+__all__ += ["Cause", "Evaluation", "Exchange", "Keyed", "SlowStep", "evaluate"]
 __all__ += _creation.__all__
 __all__ += _einsum.__all__
 __all__ += _elementwise.__all__

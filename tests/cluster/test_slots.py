@@ -5,7 +5,7 @@ import pytest
 from probes import state
 
 import stepwise as sw
-from stepwise._session.base import PLACERS
+from stepwise._session.placers import PLACERS
 from stepwise.keyed import NO_KEY
 
 

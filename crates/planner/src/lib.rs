@@ -51,7 +51,7 @@ pub use request::Request;
 pub use step_memory::StepMemory;
 use stepwise_graph::{GraphError, TaskKind};
 pub use stepwise_program::Precedent;
-use stepwise_program::{Homes, Placer};
+use stepwise_program::{Exchange, Homes, Placer};
 pub use traffic::{Channel, SentBytes, Traffic};
 
 /// A slow machine is considered for new shards if its lag is under this share of a step that avoids it.
@@ -96,11 +96,11 @@ fn search_for_plan(request: &Request, borne_lag: f64) -> Result<(Plan, Vec<Homes
     let links = links::Links::new(request.cluster);
     let cluster = links.island(request.cluster, request.homes);
     let flow = flow::Flow::new(request.step, costs);
-    let placer =
-        if let Placer::CostWith(_) | Placer::Wide = request.placer { Placer::Cost } else { request.placer };
+    let exchange = request.placer.exchange();
+    let placer = if exchange.is_some() { Placer::Cost } else { request.placer };
     let drafter = Drafter::new(request, &flow, &cluster, &links);
-    let shunned = match request.placer {
-        Placer::Cost => place::shunned_holders(&flow, &cluster, request.homes),
+    let shunned = match exchange {
+        Some(Exchange { machines: None, .. }) => place::shunned_holders(&flow, &cluster, request.homes),
         _ => Default::default(),
     };
     let search = |placer, is_cautious| {
@@ -123,7 +123,8 @@ pub fn repair(request: &Request, precedent: &Precedent) -> Option<(Plan, Vec<Hom
 /// Plans a step as it was planned before, but with the machines, owners and shares that now suit it. That takes one draft, and its
 /// forecast. Gives `None` as [`repair`] does.
 pub fn recast(request: &Request, precedent: &Precedent) -> Option<(Plan, Vec<Homes>)> {
-    let replicas = Replicas::Recast { may_pack: request.placer == Placer::Cost };
+    let machines = request.placer.exchange().map_or(Some(Exchange::ALL_MACHINES), |it| it.machines);
+    let replicas = Replicas::Recast { machines };
     let (mut plan, homes) = follow(request, precedent, replicas)?;
     plan.forecast = plan.model.forecast(request.cluster, request.costs);
     std::sync::Arc::make_mut(&mut plan.precedent).seconds = plan.forecast.seconds;

@@ -4,6 +4,7 @@
 
 mod backups;
 mod place;
+mod placer;
 mod plan;
 mod precedent;
 mod program;
@@ -11,7 +12,8 @@ mod takeover;
 
 pub use backups::{Backup, Repeats};
 pub use place::{MachineId, Place, TaskId, TaskSpec};
-pub use plan::{ExchangeForm, Homes, MachinePlan, Placer, Standbys};
+pub use placer::{Cover, Exchange, ExchangeForm, Placer};
+pub use plan::{Homes, MachinePlan, Standbys};
 pub use precedent::{Choices, Precedent};
 pub use program::{
     Action, BagPart, BagSums, Bags, EdgeId, Instruction, LEAST_REACH, MOST_REACH, OwnerRouting, Pooling,

@@ -12,39 +12,6 @@ pub type Homes = Vec<TaskId>;
 /// For each of a variable's shards, the tasks that keep further copies of it.
 pub type Standbys = Vec<Vec<TaskId>>;
 
-/// How operations are assigned to tasks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Placer {
-    /// Minimizes the predicted time per step in the steady state.
-    #[default]
-    Cost,
-    /// Each operation where it would finish earliest. Kept for comparison.
-    Greedy,
-    /// Each operation on the next task. Kept for comparison.
-    RoundRobin,
-    /// Replicas, operations and shards anywhere that is allowed, drawn from a seed. For tests.
-    Random(u64),
-    /// As [`Placer::Wide`], but with this exchange wherever the step allows it. Kept for comparison.
-    CostWith(ExchangeForm),
-    /// As [`Placer::Cost`], but replicas and shards are spread over all the machines, even if fewer would be quicker.
-    Wide,
-}
-
-/// How replicas get the variables that they train, and give back their gradients.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ExchangeForm {
-    /// From the shards and to them.
-    Direct,
-    /// Through owners, to which every machine sends directly.
-    Flat,
-    /// Through owners, with groups of machines merging what they send on the way.
-    Nested,
-    /// Rows as in [`ExchangeForm::Direct`]. Dense variables have owners on the machines that hold the rows, and share their frames.
-    Striped,
-}
-
 /// One machine's part of a plan.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MachinePlan {

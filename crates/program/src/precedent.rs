@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
 
-use crate::{ExchangeForm, Homes, TaskId};
+use crate::{Cover, ExchangeForm, Homes, TaskId};
 
 /// The decisions behind a plan. It is far smaller than the plan, and only advice: any precedent gives a correct plan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,15 +34,24 @@ pub struct Choices {
     /// How many times the usual number of owners is divided by the square root of two. It is negative for more than are usual.
     #[serde(default)]
     pub thinning: i8,
-    /// Whether idle machines repeat the work of those that have replicas, so that the chain waits only for the quicker of each pair.
-    /// No search sets it, since forecasts count its cost and not its gain. It is for machines that stall: see `journal/twins.md`.
+    /// The number of owners, if the client has fixed it.
     #[serde(default)]
-    pub has_twins: bool,
+    pub owners: Option<u32>,
+    /// What repeats the work of a machine that is late.
+    #[serde(default)]
+    pub cover: Cover,
 }
 
 impl From<ExchangeForm> for Choices {
     fn from(form: ExchangeForm) -> Self {
-        Self { form, prefers_relays: false, leaves_rows: false, thinning: 0, has_twins: false }
+        Self {
+            form,
+            prefers_relays: false,
+            leaves_rows: false,
+            thinning: 0,
+            owners: None,
+            cover: Cover::None,
+        }
     }
 }
 

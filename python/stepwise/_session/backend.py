@@ -14,6 +14,7 @@ import numpy as np
 from stepwise import _core
 from stepwise._session import budgets, growth
 from stepwise._session.built import BuiltStep
+from stepwise._session.placers import Placer
 from stepwise._session.records import (
     BegunLoop,
     Checkpoint,
@@ -38,7 +39,7 @@ class Backend(ABC):
         return budgets.one_call(contextlib.nullcontext())
 
     @abstractmethod
-    def _compile(self, built: BuiltStep, placer: str) -> tuple[Any, Explanation]:
+    def _compile(self, built: BuiltStep, placer: Placer) -> tuple[Any, Explanation]:
         """Gives a handle for the methods below."""
 
     def _explain(self, handle: Any) -> Explanation | None:

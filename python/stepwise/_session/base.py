@@ -32,6 +32,7 @@ from stepwise._session.backend import Backend
 from stepwise._session.budgets import note_change, staged
 from stepwise._session.notes import Notes
 from stepwise._session.outline import Outline, Remade
+from stepwise._session.placers import PLACERS, Exchange, Placer
 from stepwise._session.records import (
     Checkpoint,
     Commit,
@@ -45,9 +46,6 @@ from stepwise._session.step import CompiledStep
 from stepwise._session.uploads import Assignment
 from stepwise.errors import Error, InvalidRequest, Loss, OutcomeUnknown, StepsLost
 from stepwise.keyed import KeyedEmbedding
-
-EXCHANGES = ("direct", "striped", "flat", "nested")
-PLACERS = ("cost", "wide", "greedy", "round_robin", *EXCHANGES)
 
 S = TypeVar("S", bound="Session")
 
@@ -88,18 +86,19 @@ class Session(Backend):
 
     @staged
     def compile(
-        self, fetch: Any = None, updates: Any = (), *, feed: Iterable[Any] = (), placer: str = "cost"
+        self, fetch: Any = None, updates: Any = (), *, feed: Iterable[Any] = (), placer: Placer = "cost"
     ) -> CompiledStep:
         """Plans a step, and creates any of its variables that the workspace lacks.
 
         `fetch` is a dict of tensors, a list of them or just one. `feed` lists intermediate tensors that will
         always be fed. With `placer="wide"`, replicas and new shards are spread over all the machines, even if
         fewer would be quicker. `"direct"`, `"striped"`, `"flat"` and `"nested"` do that too, and fix the form
-        of exchange. They are kept for comparison, as are `"greedy"` and `"round_robin"`.
+        of exchange. They are kept for comparison, as are `"greedy"` and `"round_robin"`. An `Exchange` fixes
+        other settings.
 
         After `OutcomeUnknown` the variables may have been made, so compile it again.
         """
-        if placer not in PLACERS:
+        if placer not in PLACERS and not isinstance(placer, Exchange):
             raise graph_error("compile", f"the placer must be one of {PLACERS}, not {placer!r}")
         return CompiledStep(self, fetch, updates, feed, placer)
 

@@ -20,13 +20,14 @@ from stepwise._graph.variable import Variable
 from stepwise._session import control, forks, write
 from stepwise._session.arguments import name_of
 from stepwise._session.backend import T
-from stepwise._session.base import EXCHANGES, Session
+from stepwise._session.base import Session
 from stepwise._session.budgets import note_change, staged
 from stepwise._session.built import BuiltStep
 from stepwise._session.cancellable import ends_within
 from stepwise._session.connection import Addresses, Call, Connection, Folder, StepCall
 from stepwise._session.growth import Growth, stands_in_for
 from stepwise._session.outline import Numbers, Outline
+from stepwise._session.placers import Placer, encode
 from stepwise._session.progress import bytes_bar
 from stepwise._session.records import (
     BegunLoop,
@@ -292,7 +293,7 @@ class RemoteSession(Session):
         return self._connection.budget()
 
     @staged
-    def _compile(self, built: BuiltStep, placer: str) -> tuple[int, Explanation]:
+    def _compile(self, built: BuiltStep, placer: Placer) -> tuple[int, Explanation]:
         step, arrays = built.native, built.held_arrays
         for info in self.variables() if arrays else ():
             arrays.pop(info.name, None)
@@ -302,8 +303,7 @@ class RemoteSession(Session):
                 sent = stack.enter_context(Upload(self._connection)).send(whole)
                 sources = (json.dumps({"Upload": parts}) for parts in sent)
                 step = step.with_sources(dict(zip(arrays, sources, strict=True)))
-            chosen = {"cost_with": placer} if placer in EXCHANGES else placer
-            handle, fields = self._native.compile(step, json.dumps(chosen))
+            handle, fields = self._native.compile(step, encode(placer))
         return handle, Explanation(**fields)
 
     def _write(self, info: VariableInfo, what: Assignment, progress: bool | None) -> Result:

@@ -28,6 +28,7 @@ from stepwise._session.cancellable import Background, abandon, ends_within, wait
 from stepwise._session.growth import Growth
 from stepwise._session.kept import Kept
 from stepwise._session.outline import Remade
+from stepwise._session.placers import Placer
 from stepwise._session.records import (
     Checkpoint,
     Commit,
@@ -309,7 +310,7 @@ class SerialSession(Session):
         """The last step that stands."""
         return next(reversed(self._keys.values())).step if self._keys else 0
 
-    def _compile(self, built: BuiltStep, placer: str) -> tuple[_Compiled, Explanation]:
+    def _compile(self, built: BuiltStep, placer: Placer) -> tuple[_Compiled, Explanation]:
         used = frozenset([*built.native.read_variables(), *built.native.updated_variables()])
         named = {name: NamedSource.of(it) for name, it in named_sources(built).items()}
         handle, count = _Compiled(built.native, built.held_arrays, used, named), len(built.native)

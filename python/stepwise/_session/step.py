@@ -20,6 +20,7 @@ from stepwise._graph.update import flatten_effects
 from stepwise._session import budgets, claims, evaluations, kinds, running, sources
 from stepwise._session.built import BuiltStep, build_step
 from stepwise._session.cancellable import wait_or_cancel
+from stepwise._session.placers import Placer
 from stepwise._session.records import Explanation, Form, Result, StepKind, Terms
 from stepwise._stages.calls import Numbering, step_numbers
 from stepwise.data import origins
@@ -77,7 +78,7 @@ class Variant:
     """A step pruned for one set of fed tensors, and the session's handle on it."""
 
     def __init__(
-        self, session: Session, built: BuiltStep, placer: str, numbers: Sequence[Tensor] = ()
+        self, session: Session, built: BuiltStep, placer: Placer, numbers: Sequence[Tensor] = ()
     ) -> None:
         self.numbers = numbers
         """What it is fed to seed its stages, if it does not train."""
@@ -144,7 +145,9 @@ class Work(NamedTuple):
 class CompiledStep:
     """A step that is planned once and run many times. Make one with `session.compile`."""
 
-    def __init__(self, session: Session, fetch: Any, updates: Any, feed: Iterable[Any], placer: str) -> None:
+    def __init__(
+        self, session: Session, fetch: Any, updates: Any, feed: Iterable[Any], placer: Placer
+    ) -> None:
         self.session = session
         self._form: Form = "single"
         if fetch is None or isinstance(fetch, Mapping):

@@ -113,6 +113,9 @@ def parser() -> argparse.ArgumentParser:
         action="store_true",
         help="let the planner leave out machines that would slow larkspur or its variations",
     )
+    add("--machines-used", type=COUNT, metavar="N", help="run replicas on at most so many machines")
+    add("--owners", type=COUNT, metavar="N", help="of a flat or nested exchange")
+    add("--cover", choices=["none", "pairs", "backups"], help="what repeats a late machine's replicas")
     add("--users", type=COUNT, metavar="N", help="in the crowd, or clients in the swarm; default %(default)s")
     add("--hostile", action="store_true", help="add users to the crowd who attack the cluster in nine ways")
     add("--attacks", nargs="+", choices=ATTACKS, metavar="NAME", help="only these of them: %(choices)s")

@@ -5,7 +5,9 @@ from __future__ import annotations
 import math
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Literal
 
+from stepwise._session.placers import FORMS, Exchange, Placer
 from stepwise.errors import InvalidRequest
 
 TASKS_PER_MACHINE = 8
@@ -53,6 +55,9 @@ class Options:
     seed: int = 1
     placer: str = "cost"
     fewer_machines: bool = False
+    machines_used: int | None = None
+    owners: int | None = None
+    cover: str | None = None
     users: int = 60
     hostile: bool = False
     attacks: list[str] | None = None
@@ -104,11 +109,16 @@ class Options:
         return f"{self.name} --delay {self.delay}" if self.delay else self.name
 
     @property
-    def placer_in_use(self) -> str:
+    def placer_in_use(self) -> Placer:
         """The one that steps are compiled with. The main job and its variations use every task."""
         # A hand placement is in the graph, and leaves the placer only the optimizer and a few operations.
         placer = "cost" if self.placer == "hand" else self.placer
-        return "wide" if placer == "cost" and self.name in DELAYED and not self.fewer_machines else placer
+        is_wide = not self.fewer_machines and (placer in FORMS or self.name in DELAYED)
+        if self.machines_used or self.owners or self.cover:
+            machines: int | Literal["all"] | None = self.machines_used or ("all" if is_wide else None)
+            form = placer if placer in FORMS else None
+            return Exchange(form=form, owners=self.owners, machines=machines, cover=self.cover)
+        return "wide" if placer == "cost" and is_wide else placer
 
     @property
     def copy_count(self) -> int:

@@ -4,7 +4,7 @@ mod search;
 
 use rustc_hash::FxHashSet;
 use stepwise_graph::GraphError;
-use stepwise_program::{Choices, Homes, Standbys};
+use stepwise_program::{Choices, Cover, Homes, Standbys};
 
 use crate::flow::Flow;
 use crate::links::Links;
@@ -138,8 +138,10 @@ impl<'a> Drafter<'a> {
         let net = partition::insert_transfers(net, links, costs);
         let net = partition::mirror_writes(net, &placed.standbys, links, costs);
         partition::check_stages(flow, &net)?;
-        let net = if choices.has_twins { partition::repeat_leaves(net, flow, cluster) } else { net };
-        let choices = Choices { has_twins: !net.twin_wires.is_empty(), ..choices };
+        let net =
+            if choices.cover == Cover::Pairs { partition::repeat_leaves(net, flow, cluster) } else { net };
+        let choices =
+            if net.twin_wires.is_empty() { Choices { cover: Cover::None, ..choices } } else { choices };
         let fit = || {
             let order = predict::by_urgency(&net, costs);
             memory::order_that_fits(flow, cluster, &placed.placement, &net, order)

@@ -1,7 +1,7 @@
 //! Chooses the settings of a step's exchange, and how many machines its replicas use, by the forecasts of drafts.
 
 use stepwise_graph::GraphError;
-use stepwise_program::{Choices, ExchangeForm, Placer};
+use stepwise_program::{Choices, Cover, Exchange, ExchangeForm, Placer};
 
 use super::{Draft, Drafter, Placed};
 use crate::lower::{Breadth, Ownable};
@@ -38,11 +38,9 @@ impl Drafter<'_> {
         placed: Placed,
         precedent: Option<&Precedent>,
     ) -> Result<(Placed, Draft, Option<Judgement>), GraphError> {
-        let given = self.given(&placed, precedent);
-        let is_searched = given.is_none();
-        let widths = match given {
-            Some(choices) => vec![(choices, placed)],
-            None => self.candidates(placed),
+        let (widths, is_searched) = match self.given(&placed, precedent) {
+            Ok(choices) => (vec![(choices, placed)], false),
+            Err(asked) => (self.candidates(placed, asked), asked.form.is_none() && asked.owners.is_none()),
         };
         let mut best = None;
         let is_open = widths.len() > 1 || widths[0].0.len() > 1;
@@ -91,55 +89,69 @@ impl Drafter<'_> {
         best
     }
 
-    /// What is left to choose among, if the precedent or the placer has settled the form.
-    fn given(&self, placed: &Placed, precedent: Option<&Precedent>) -> Option<Vec<Choices>> {
-        let possible = placed.ownable.forms();
-        let form = match (precedent.map(|it| it.choices), self.request.placer) {
-            (Some(choices), _) if possible.contains(&choices.form) => return Some(vec![choices]),
-            (None, Placer::Cost | Placer::Wide) => return None,
-            (None, Placer::CostWith(form)) if possible.contains(&form) => form,
-            (None, Placer::CostWith(ExchangeForm::Flat | ExchangeForm::Nested)) => {
-                possible[possible.len() - 1]
-            }
-            (None, Placer::Random(seed)) => {
+    /// What is left to choose among, if the precedent or the placer has settled it. Otherwise it gives what the client asks of a search.
+    fn given(&self, placed: &Placed, precedent: Option<&Precedent>) -> Result<Vec<Choices>, Exchange> {
+        let (possible, placer) = (placed.ownable.forms(), self.request.placer);
+        match (precedent.map(|it| it.choices), placer, placer.exchange()) {
+            (Some(choices), ..) if possible.contains(&choices.form) => Ok(vec![choices]),
+            (None, _, Some(asked)) => Err(asked),
+            (None, Placer::Random(seed), _) => {
                 let (form, mut rng) = (possible[seed as usize % possible.len()], Rng(seed));
                 let (prefers_relays, leaves_rows) = (rng.below(2) == 0, rng.below(4) == 0);
-                return Some(vec![Choices {
+                Ok(vec![Choices {
                     form,
                     prefers_relays,
                     leaves_rows,
                     thinning: rng.below(4) as i8 - 1,
-                    has_twins: rng.below(2) == 0,
-                }]);
+                    owners: None,
+                    cover: [Cover::Pairs, Cover::None][rng.below(2)],
+                }])
             }
-            _ => ExchangeForm::Direct,
-        };
-        Some(self.with_relays_or_not(placed, [form]))
+            _ => Ok(self.with_relays_or_not(placed, [ExchangeForm::Direct])),
+        }
     }
 
     /// The placement on ever more machines, each with the exchanges that are worth drafting.
-    fn candidates(&self, placed: Placed) -> Vec<(Vec<Choices>, Placed)> {
-        let pack = |placement: &Placement| placement.packed(self.flow, self.cluster);
-        let first = Some(&placed.placement).filter(|_| self.request.placer == Placer::Cost).and_then(pack);
-        let packed = std::iter::successors(first, pack).map(|placement| Placed {
-            ownable: Ownable::find(self.flow, &placement),
-            placement,
-            standbys: placed.standbys.clone(),
-        });
+    fn candidates(&self, placed: Placed, asked: Exchange) -> Vec<(Vec<Choices>, Placed)> {
+        let (flow, cluster, cover) = (self.flow, self.cluster, asked.cover.unwrap_or_default());
         let is_vast = placed.ownable.forms().contains(&ExchangeForm::Striped)
             && placed.ownable.breadths().all(Breadth::suits_stripes);
-        let with_choices = |placed: Placed| {
-            let forms =
-                placed.ownable.forms().into_iter().filter(|&form| self.is_offered(&placed, form, is_vast));
-            let mut choices = match is_vast {
-                true => forms.map(|form| Choices { prefers_relays: true, ..form.into() }).collect(),
-                false => self.with_relays_or_not(&placed, forms),
-            };
-            let leaves_rows = placed.ownable.share_of_rows(self.flow) < LEAST_SHARE_OF_ROWS;
-            choices.iter_mut().for_each(|choices| choices.leaves_rows = leaves_rows);
-            (choices, placed)
+        let widest = placed.placement.within(asked.machines, cover, None, flow, cluster);
+        let pack =
+            |wider: &Placement| asked.machines.is_none().then(|| wider.packed(flow, cluster)).flatten();
+        let with_choices = |placement: Placement| {
+            let (ownable, standbys) = (Ownable::find(flow, &placement), placed.standbys.clone());
+            let placed = Placed { ownable, placement, standbys };
+            let forms = self.forms(&placed, asked.form, is_vast).into_iter();
+            (forms.map(|it| Choices { owners: asked.owners, cover, ..it }).collect(), placed)
         };
-        Vec::from_iter(packed).into_iter().rev().chain([placed]).map(with_choices).collect()
+        Vec::from_iter(std::iter::successors(Some(widest), pack))
+            .into_iter()
+            .rev()
+            .map(with_choices)
+            .collect()
+    }
+
+    /// The forms that are worth drafting, or else the nearest to the one that is asked for.
+    fn forms(&self, placed: &Placed, asked: Option<ExchangeForm>, is_vast: bool) -> Vec<Choices> {
+        let possible = placed.ownable.forms();
+        if let Some(form) = asked {
+            let nearest = match form {
+                _ if possible.contains(&form) => form,
+                ExchangeForm::Flat | ExchangeForm::Nested => possible[possible.len() - 1],
+                ExchangeForm::Direct | ExchangeForm::Striped => ExchangeForm::Direct,
+            };
+            return self.with_relays_or_not(placed, [nearest]);
+        }
+        let is_vast = is_vast && possible.contains(&ExchangeForm::Striped);
+        let forms = possible.into_iter().filter(|&form| self.is_offered(placed, form, is_vast));
+        let mut choices = match is_vast {
+            true => forms.map(|form| Choices { prefers_relays: true, ..form.into() }).collect(),
+            false => self.with_relays_or_not(placed, forms),
+        };
+        let leaves_rows = placed.ownable.share_of_rows(self.flow) < LEAST_SHARE_OF_ROWS;
+        choices.iter_mut().for_each(|choices| choices.leaves_rows = leaves_rows);
+        choices
     }
 
     fn is_offered(&self, Placed { ownable, .. }: &Placed, form: ExchangeForm, is_vast: bool) -> bool {

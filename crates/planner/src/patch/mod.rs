@@ -15,7 +15,7 @@ mod pins;
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::{Op, Step, UpdateKind, VariableRef};
-use stepwise_program::{Action, Homes, MachineId, ShardRef, Standbys, Takeover, TaskId};
+use stepwise_program::{Action, Cover, Homes, MachineId, ShardRef, Standbys, Takeover, TaskId};
 
 use self::editor::{Editor, program_of, standby_work};
 use self::heirs::Heir;
@@ -78,7 +78,9 @@ pub fn patch(plan: &mut Plan, change: &Change) -> Option<Patch> {
     };
     let has_edits = !(moves.is_empty() && dropped.is_empty() && missing.is_empty());
     // The editor takes each receive to have one send.
-    if missing.values().flatten().any(is_too_large) || has_edits && plan.precedent.choices.has_twins {
+    if missing.values().flatten().any(is_too_large)
+        || has_edits && plan.precedent.choices.cover != Cover::None
+    {
         return None;
     }
     let is_provisional = has_edits || heirs.values().any(Heir::is_busy);

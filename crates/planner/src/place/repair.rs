@@ -18,9 +18,9 @@ use crate::{Cluster, Precedent};
 pub(crate) enum Replicas {
     /// Each stays on its task if it can.
     Stay,
-    /// They go to the machines that are now the best, in the shares that now suit those. If `may_pack`, those are only about as many
-    /// as the precedent had.
-    Recast { may_pack: bool },
+    /// They go to the machines that are now the best, in the shares that now suit those. Unless the client has fixed the number of
+    /// `machines`, those are only about as many as the precedent had.
+    Recast { machines: Option<u32> },
 }
 
 /// Gives `None` if the precedent does not suit the step or the cluster, and then a search has to find out why.
@@ -40,7 +40,7 @@ pub(crate) fn repair(
     constraints.settle_variables(flow, &room, &homes).ok()?;
     let spreads = match replicas {
         Replicas::Stay => replicas::place(flow, &mut room, &mut constraints, Some(precedent)).ok()?,
-        Replicas::Recast { may_pack } => {
+        Replicas::Recast { machines } => {
             let incumbents = BTreeSet::from_iter(precedent.spreads.iter().flat_map(|(_, spread)| spread));
             let kept = Vec::from_iter(incumbents.into_iter().filter_map(|&task| room.position(task)));
             kept.into_iter().for_each(|task| room.unsteadiness[task] *= FOR_AN_INCUMBENT);
@@ -48,7 +48,9 @@ pub(crate) fn repair(
             let (root, homes, tasks, free_bytes) =
                 (cluster.tasks[0].id.machine, Vec::new(), Vec::new(), Vec::new());
             let even = Placement { root, homes, spreads, tasks, free_bytes };
-            let chosen = if may_pack { even.packed_like(precedent, flow, cluster) } else { even };
+            let widest = even.within(machines, precedent.choices.cover, Some(precedent), flow, cluster);
+            let chosen =
+                if machines.is_none() { widest.packed_like(precedent, flow, cluster) } else { widest };
             chosen.with_shares(flow, cluster).spreads
         }
     };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, TaskKind};
-use stepwise_program::{Homes, MachineId, Precedent, TaskId};
+use stepwise_program::{Cover, Homes, MachineId, Precedent, TaskId};
 use stepwise_trace::lag::CRAWLING_LAG;
 
 use super::shares::{self, Crew, Tower};
@@ -21,6 +21,9 @@ use crate::{Cluster, Costs, Task};
 const MOST_MACHINES_UNPACKED: usize = 12;
 /// Replicas may go on fewer machines if their work and their wait for the latest would fall to this share.
 const WORTH_FEWER_MACHINES: f64 = 0.95;
+/// With pairs, replicas take at most this share of the machines. It is over a half, or the loss of one machine could halve their number.
+/// The steadiest then do without twins.
+const MOST_SHARE_FOR_PAIRS: f64 = 0.57;
 /// A machine that has replicas already counts as this much less late than it is, so that noise moves none.
 pub(super) const FOR_AN_INCUMBENT: f64 = 0.5;
 /// With fewer parameter machines than this, all are given shards however their hosts stall them.
@@ -61,16 +64,40 @@ impl Placement {
     /// Raises the replicas on each machine to a power of two, so that at least a third of their machines are left out. Gives `None`
     /// if the stalls that this avoids would not even make up for the longer work.
     pub fn packed(&self, flow: &Flow, cluster: &Cluster) -> Option<Self> {
-        let pack = |_, spread: &[TaskId], tower: Tower| pack(spread, tower, &[], cluster, flow.costs);
+        let pack = |_, spread: &[TaskId], tower: Tower| pack_tighter(spread, tower, &[], cluster, flow.costs);
         let packed = self.clone().respread(flow, pack).with_shares(flow, cluster);
         (packed.work_and_stalls(flow) < WORTH_FEWER_MACHINES * self.work_and_stalls(flow)).then_some(packed)
+    }
+
+    /// Packs the replicas so that they and any twins take no more than so many machines, or than there are.
+    pub fn within(
+        self,
+        machines: Option<u32>,
+        cover: Cover,
+        precedent: Option<&Precedent>,
+        flow: &Flow,
+        cluster: &Cluster,
+    ) -> Self {
+        let computing =
+            cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare);
+        let (asked, all) = (machines.map_or(usize::MAX, |it| it as usize), machines_of(computing).len());
+        let most = match cover {
+            Cover::Pairs => (asked / 2).min((all as f64 * MOST_SHARE_FOR_PAIRS) as usize),
+            Cover::None | Cover::Backups => asked,
+        };
+        self.respread(flow, |first, spread, tower| {
+            let before = precedent.and_then(|it| it.spread_of(&[first])).unwrap_or_default();
+            let each = spread.len().div_ceil(most.max(1)).next_power_of_two();
+            let crews = Crew::all_in(spread, tower, cluster, flow.costs);
+            (crews.len() > most).then(|| pack(crews, (spread.len(), each), before, flow.costs))
+        })
     }
 
     /// Packs the replicas on about as many machines as a precedent had, and leaves as many as it can where they were.
     pub(super) fn packed_like(self, precedent: &Precedent, flow: &Flow, cluster: &Cluster) -> Self {
         self.respread(flow, |first, spread, tower| {
             let before = precedent.spread_of(&[first]).filter(|before| before.len() == spread.len())?;
-            let pack = |spread: &[TaskId]| pack(spread, tower, before, cluster, flow.costs);
+            let pack = |spread: &[TaskId]| pack_tighter(spread, tower, before, cluster, flow.costs);
             let distance = |spread: &Vec<TaskId>| {
                 (count_machines(spread) as f64 / count_machines(before) as f64).ln().abs().to_bits()
             };
@@ -129,32 +156,40 @@ impl Placement {
     }
 }
 
-/// The machines that would finish soonest each get the replicas that they had `before`, or else the best come last, as owners do.
-fn pack(
+/// Leaves out at least a third of a spread's machines, if it has many.
+fn pack_tighter(
     spread: &[TaskId],
     tower: Tower,
     before: &[TaskId],
     cluster: &Cluster,
     costs: &Costs,
 ) -> Option<Vec<TaskId>> {
-    let mut crews = Crew::all_in(spread, tower, cluster, costs);
-    if crews.len() <= MOST_MACHINES_UNPACKED {
-        return None;
-    }
+    let crews = Crew::all_in(spread, tower, cluster, costs);
     let each = (3 * spread.len()).div_ceil(2 * crews.len()).next_power_of_two();
+    (crews.len() > MOST_MACHINES_UNPACKED).then(|| pack(crews, (spread.len(), each), before, costs))
+}
+
+/// The machines that would finish soonest get so many replicas `each`: those that they had `before`, or else the best come last, as
+/// owners do.
+fn pack(
+    mut crews: Vec<Crew>,
+    (replicas, each): (usize, usize),
+    before: &[TaskId],
+    costs: &Costs,
+) -> Vec<TaskId> {
     let incumbents = BTreeSet::from_iter(before.iter().map(|task| task.machine));
     crews.sort_by_cached_key(|crew| {
         let weight = if incumbents.contains(&crew.machine()) { FOR_AN_INCUMBENT } else { 1.0 };
         (crew.seconds_for(each) + weight * costs.unsteadiness(crew.machine())).to_bits()
     });
-    crews.truncate(spread.len().div_ceil(each));
+    crews.truncate(replicas.div_ceil(each));
     let mut incumbent = |seat: usize| {
         let machine = before.get(seat * each)?.machine;
         crews.iter().position(|crew| crew.machine() == machine).map(|at| crews.remove(at))
     };
-    let seats = Vec::from_iter((0..spread.len().div_ceil(each)).map(&mut incumbent));
+    let seats = Vec::from_iter((0..replicas.div_ceil(each)).map(&mut incumbent));
     let seated = seats.into_iter().map(|seat| seat.or_else(|| crews.pop()).expect("there are enough"));
-    Some(seated.flat_map(|crew| crew.tasks_for(each)).take(spread.len()).collect())
+    seated.flat_map(|crew| crew.tasks_for(each)).take(replicas).collect()
 }
 
 fn count_machines(spread: &[TaskId]) -> usize {

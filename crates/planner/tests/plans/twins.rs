@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use stepwise_graph::{Step, TaskKind};
 use stepwise_planner::{Cluster, Costs, Plan, Request, Task, repair};
 use stepwise_program::{
-    Action, Choices, ExchangeForm, Homes, Instruction, MachineId, Place, Placer, Precedent, TaskId,
+    Action, Choices, Cover, ExchangeForm, Homes, Instruction, MachineId, Place, Placer, Precedent, TaskId,
 };
 
 use crate::equivalence::{odd_costs, seeds};
@@ -35,7 +35,7 @@ fn with_twins(step: &Step, cluster: &Cluster, form: ExchangeForm, costs: &Costs)
         costs,
         memory_limit: &Default::default(),
     };
-    let choices = Choices { has_twins: true, ..alone.precedent.choices };
+    let choices = Choices { cover: Cover::Pairs, ..alone.precedent.choices };
     let (twinned, _) =
         repair(&request, &Precedent { choices, ..Precedent::clone(&alone.precedent) }).unwrap();
     validate(&twinned, step, &doubled, &homes);

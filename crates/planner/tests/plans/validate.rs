@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::{Op, Step};
 use stepwise_planner::{Cluster, Plan};
-use stepwise_program::{Action, Homes, Instruction, MachineId, Place, Program, ShardRef, TaskId};
+use stepwise_program::{Action, Cover, Homes, Instruction, MachineId, Place, Program, ShardRef, TaskId};
 
 pub fn programs(plan: &Plan) -> BTreeMap<Place, &Program> {
     let mut programs = BTreeMap::new();
@@ -70,7 +70,7 @@ fn sends_match_receives(plan: &Plan, programs: &BTreeMap<Place, &Program>) {
             *matched.entry((to, edge)).or_insert(0) += 1;
         }
     }
-    let most = 1 + usize::from(plan.precedent.choices.has_twins);
+    let most = 1 + usize::from(plan.precedent.choices.cover != Cover::None);
     assert!(matched.values().all(|&sends| sends <= most), "two sends share a receive");
     assert_eq!(matched.len(), instructions(plan).filter(|(_, x)| x.action == Action::Receive).count());
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::f64::consts::SQRT_2;
 
-use stepwise_program::Place;
+use stepwise_program::{Choices, Place};
 
 use super::hosts::Subtree;
 use super::tree::{Ends, Level, Shape};
@@ -92,14 +92,19 @@ impl Shape {
     }
 
     /// Toward owners on the leaves' own machines. A hash divides ids among them, so all of a level's sets are alike.
-    pub fn to_owners(machines: usize, (is_nested, thinning): (bool, i8), bytes: u64, costs: &Costs) -> Self {
+    pub fn to_owners(
+        machines: usize,
+        (is_nested, choices): (bool, Choices),
+        bytes: u64,
+        costs: &Costs,
+    ) -> Self {
         let usual = match is_nested {
             false => count_flat_owners(machines, bytes, costs),
             true if machines <= MOST_PEERS => machines,
             true => OWNERS_OF_MANY_MACHINES,
         };
-        let wanted = ((usual as f64 / SQRT_2.powi(thinning.into())).round() as usize)
-            .clamp(2, machines.min(MOST_PEERS));
+        let thinned = (usual as f64 / SQRT_2.powi(choices.thinning.into())).round() as u32;
+        let wanted = (choices.owners.unwrap_or(thinned) as usize).clamp(2, machines.min(MOST_PEERS));
         // The same machines are at both ends, so they have the fewest frames when each level divides the owners alike.
         let (breadth, even) =
             (Breadth { leaves: machines, ends: wanted }, wanted.next_power_of_two().ilog2().div_ceil(2));
@@ -145,7 +150,7 @@ fn count_flat_owners(machines: usize, bytes: u64, costs: &Costs) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use stepwise_program::MachineId;
+    use stepwise_program::{ExchangeForm, MachineId};
 
     use super::super::tree::Tree;
     use super::*;
@@ -164,7 +169,12 @@ mod tests {
         for (machines, tasks) in [(50, 8), (50, 5), (125, 32), (7, 1)] {
             let leaves = Subtree::on_machines((0..machines * tasks).map(|task| MachineId(task / tasks)));
             for is_nested in [false, true] {
-                let shape = Shape::to_owners(machines as usize, (is_nested, 0), 200_000, &Costs::default());
+                let shape = Shape::to_owners(
+                    machines as usize,
+                    (is_nested, ExchangeForm::Flat.into()),
+                    200_000,
+                    &Costs::default(),
+                );
                 let tree = Tree::new(&leaves, &shape, &Costs::default());
                 let hosts = BTreeSet::from_iter(tree.ends());
                 assert!(hosts.len() == tree.stripes() || tasks == 5 && is_nested, "{machines} of {tasks}");

@@ -130,7 +130,7 @@ impl Lowering<'_> {
             // Where the form is not possible, it takes the other.
             let is_nested = family.can_have(ExchangeForm::Nested)
                 && (form == ExchangeForm::Nested || !family.can_have(form));
-            Shape::to_owners(family.machines(), (is_nested, self.choices.thinning), bytes, self.flow.costs)
+            Shape::to_owners(family.machines(), (is_nested, self.choices), bytes, self.flow.costs)
         };
         let network = Network { tree: self.tree(&leaves, shape.clone()), shape, bytes };
         self.owners.networks.insert(family.spread.clone(), network.clone());

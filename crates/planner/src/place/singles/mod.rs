@@ -83,7 +83,9 @@ fn assign(
     earlier: Option<&[Option<usize>]>,
 ) -> Assignment {
     match placer {
-        Placer::Cost | Placer::CostWith(_) | Placer::Wide => best_in_steady_state(problem, earlier),
+        Placer::Cost | Placer::CostWith(_) | Placer::Wide | Placer::Exchange(_) => {
+            best_in_steady_state(problem, earlier)
+        }
         Placer::Greedy => list::schedule(problem, Aim::EarliestFinish, &[]),
         Placer::RoundRobin => in_turn(problem, |unit, _| unit),
         Placer::Random(_) => in_turn(problem, |_, tasks| rng.as_mut().map_or(0, |rng| rng.below(tasks))),
