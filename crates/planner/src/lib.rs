@@ -6,12 +6,14 @@
 //! 2. `place` finds tasks for variables, then for replicas, then for single operations.
 //! 3. `lower` expands the nodes into a `net` of placed instructions, with their exchanges, owners and trees of sums.
 //! 4. `partition` inserts transfers, repeats writes on standbys, bundles messages, and cuts the net into programs.
-//! 5. `memory` checks that the result fits, and `predict` and `explain` say what it should cost.
+//! 5. `memory` checks that the result fits, and `cover` gives machines backups.
+//! 6. `predict` and `explain` say what it should cost.
 //!
 //! No choice made here changes a bit of any result.
 
 mod cluster;
 mod costs;
+mod cover;
 mod draft;
 mod earlier;
 mod explain;
@@ -26,6 +28,7 @@ mod net;
 mod observe;
 mod partition;
 mod patch;
+mod pins;
 mod place;
 mod plan;
 mod predict;

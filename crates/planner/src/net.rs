@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use stepwise_graph::{NodeId, Part, Pure};
 use stepwise_program::{Action, MachineId, Place};
@@ -80,8 +80,6 @@ pub(crate) struct Work {
     pub chained: bool,
     /// For a move toward a standby, which of its hops this is.
     pub mirror_hop: Option<u32>,
-    /// For an agent's work, whether it is for its own machine's replicas alone, as a leaf of an exchange.
-    pub is_of_leaf: bool,
 }
 
 impl Work {
@@ -97,7 +95,6 @@ impl Work {
             seconds: 0.0,
             chained: false,
             mirror_hop: None,
-            is_of_leaf: false,
         }
     }
 
@@ -152,8 +149,6 @@ pub(crate) struct Net {
     pub bypasses: FxHashSet<NodeId>,
     /// How many steps can be on the chain at once.
     pub overlap: u32,
-    /// For each wire that a machine's leaves make, the same on its twin, if it has one.
-    pub twin_wires: FxHashMap<WireId, WireId>,
     /// About the memory that it and the plan which is made of it will take.
     planned_bytes: u64,
     limit: MemoryLimit,
@@ -167,7 +162,6 @@ impl Net {
             large_nodes: FxHashSet::default(),
             bypasses: FxHashSet::default(),
             overlap: 1,
-            twin_wires: FxHashMap::default(),
             planned_bytes: 0,
             limit,
         }

@@ -4,17 +4,19 @@ mod search;
 
 use rustc_hash::FxHashSet;
 use stepwise_graph::GraphError;
-use stepwise_program::{Choices, Cover, Homes, Standbys};
+use stepwise_program::{Backup, Choices, Cover, Homes, Standbys};
 
 use crate::flow::Flow;
 use crate::links::Links;
 use crate::lower::{self, Holders, Ownable};
 use crate::net::Net;
 use crate::partition::{self, Message};
+use crate::pins::Pins;
 use crate::place::{self, Placement};
 use crate::threads::Threads;
 use crate::{
-    Cluster, EarlierTasks, Forecast, Model, Plan, Precedent, Request, Traffic, explain, memory, predict,
+    Cluster, EarlierTasks, Forecast, Model, Plan, Precedent, Request, Traffic, cover, explain, memory,
+    predict,
 };
 
 /// What all of one step's drafts share.
@@ -24,6 +26,7 @@ pub(crate) struct Drafter<'a> {
     /// The part of the request's cluster that one plan can use.
     cluster: &'a Cluster,
     links: &'a Links,
+    pins: Pins<'a>,
     threads: Threads,
 }
 
@@ -42,6 +45,7 @@ struct Draft {
     /// The positions of the net's work, the most urgent first.
     order: Vec<u32>,
     fit: memory::MemoryFit,
+    backups: Vec<Backup>,
 }
 
 impl Draft {
@@ -54,13 +58,20 @@ impl Draft {
     }
 
     fn model(&self) -> Model {
-        Model::new(&self.net, &self.messages, &self.order, self.fit.most_in_flight, self.fit.step.clone())
+        Model::new((&self.net, &self.messages, &self.order), &self.fit, &self.backups)
     }
 }
 
 impl<'a> Drafter<'a> {
     pub fn new(request: &'a Request, flow: &'a Flow, cluster: &'a Cluster, links: &'a Links) -> Self {
-        Self { request, flow, cluster, links, threads: Threads::for_size(request.step.expanded_size()) }
+        Self {
+            request,
+            flow,
+            cluster,
+            links,
+            pins: Pins::new(request.step),
+            threads: Threads::for_size(request.step.expanded_size()),
+        }
     }
 
     /// A placement's plan, with the form of exchange that suits it best or else with that of the precedent.
@@ -89,11 +100,18 @@ impl<'a> Drafter<'a> {
             let forecast = precedent.map_or_else(|| model.forecast(self.cluster, costs), Forecast::inherited);
             (model, forecast)
         };
-        let (Placed { placement, standbys, ownable }, Draft { choices, net, messages, order, .. }) =
+        let (Placed { placement, standbys, ownable }, Draft { choices, net, messages, order, backups, .. }) =
             (placed, &draft);
         let (((model, forecast), traffic), machines) = self.threads.join(
             || self.threads.join(|| judged.unwrap_or_else(judge), || Traffic::new(flow, net, messages)),
-            || partition::machine_plans((net, messages, order), placement.root, self.links, self.threads),
+            || {
+                partition::machine_plans(
+                    (net, messages, order),
+                    (placement.root, backups),
+                    self.links,
+                    self.threads,
+                )
+            },
         );
         let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
         let report = explain::Report { flow, cluster: self.cluster, placement: &placement };
@@ -103,7 +121,8 @@ impl<'a> Drafter<'a> {
             standbys,
             operations,
             description: report.describe_plan(placer, operations, model.places())
-                + &ownable.describe(flow, *choices),
+                + &ownable.describe(flow, *choices)
+                + &cover::describe(backups),
             precedent: placement.precedent(*choices, forecast.seconds).into(),
             forecast,
             model: model.into(),
@@ -136,18 +155,26 @@ impl<'a> Drafter<'a> {
             self.request.memory_limit,
         );
         let net = partition::insert_transfers(net, links, costs);
-        let net = partition::mirror_writes(net, &placed.standbys, links, costs);
+        let mut net = partition::mirror_writes(net, &placed.standbys, links, costs);
         partition::check_stages(flow, &net)?;
-        let net =
-            if choices.cover == Cover::Pairs { partition::repeat_leaves(net, flow, cluster) } else { net };
-        let choices =
-            if net.twin_wires.is_empty() { Choices { cover: Cover::None, ..choices } } else { choices };
+        let parts =
+            (choices.cover != Cover::None).then(|| cover::find_parts(&mut net, placed.placement.root));
         let fit = || {
             let order = predict::by_urgency(&net, costs);
             memory::order_that_fits(flow, cluster, &placed.placement, &net, order)
         };
         let (fit, messages) = self.threads.join(fit, || partition::bundle(&net));
-        let (order, fit) = fit?;
-        Ok(Draft { choices, net, messages, order, fit })
+        let (order, mut fit) = fit?;
+        let most =
+            self.request.placer.exchange().and_then(|it| it.machines).map_or(usize::MAX, |it| it as usize);
+        let setting = (flow, cluster, &placed.placement);
+        let backups = cover::choose_hosts(
+            (choices.cover, most),
+            &parts.unwrap_or_default(),
+            setting,
+            &self.pins,
+            &mut fit,
+        );
+        Ok(Draft { choices, net, messages, order, fit, backups })
     }
 }

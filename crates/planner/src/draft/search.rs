@@ -104,7 +104,7 @@ impl Drafter<'_> {
                     leaves_rows,
                     thinning: rng.below(4) as i8 - 1,
                     owners: None,
-                    cover: [Cover::Pairs, Cover::None][rng.below(2)],
+                    cover: [Cover::Pairs, Cover::Backups, Cover::None][rng.below(3)],
                 }])
             }
             _ => Ok(self.with_relays_or_not(placed, [ExchangeForm::Direct])),

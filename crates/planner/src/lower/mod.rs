@@ -152,9 +152,7 @@ impl Lowering<'_> {
             Op::Pure(_) if self.flow.runs_in_its_sum(id) || self.is_made_on_holders(id) => Vec::new(),
             Op::Pure(_) if self.flow.bags.skipped.contains(&id) => Vec::new(),
             Op::Pure(_) if let Some(parts) = self.flow.bags.joins.get(&id) => self.join_bags(parts),
-            Op::Pure(sum) if let Some(&lookup) = self.flow.bags.lookups.get(&id) => {
-                self.for_part(true, |it| it.pool(sum, lookup))
-            }
+            Op::Pure(sum) if let Some(&lookup) = self.flow.bags.lookups.get(&id) => self.pool(sum, lookup),
             Op::Pure(pure) if let Some(distribution) = self.flow.distribution(id) => {
                 if distribution.is_along_axis {
                     self.along_shards(pure, distribution.variable)

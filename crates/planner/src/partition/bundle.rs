@@ -9,7 +9,7 @@ use stepwise_graph::NodeId;
 use stepwise_program::Place;
 
 use super::piggyback::find_riders;
-use crate::net::{Dispatch, Net, WireId, Wires};
+use crate::net::{Dispatch, Net, Wires};
 
 /// One send and its receive.
 #[derive(Clone)]
@@ -26,8 +26,6 @@ pub(crate) struct Message {
     pub is_mirrored: bool,
     /// If it can ride with another frame, the fewest earlier steps that must be running for it to wait for one.
     pub least_lead: Option<u32>,
-    /// For a twin's, the position of the message whose receive it shares. It fills no wires of its own.
-    pub repeats: Option<usize>,
 }
 
 impl Message {
@@ -53,8 +51,7 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
             let round = work.mirror_hop.map_or((false, round), |hop| (true, hop));
             let is_apart = wire.dispatch == Dispatch::Apart && !is_mirrored;
             let large = net.large_nodes.get(&wire.node).filter(|_| !is_mirrored);
-            let is_repeated = is_repeated(net, work.inputs[0], to);
-            index = *open.entry((from, to, chained, round, is_apart, large, is_repeated)).or_insert(index);
+            index = *open.entry((from, to, chained, round, is_apart, large)).or_insert(index);
         }
         if index == messages.len() {
             let (sent, received) = (Wires::new(), Wires::new());
@@ -68,7 +65,6 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
                 chained,
                 is_mirrored,
                 least_lead: None,
-                repeats: None,
             });
         }
         let message = &mut messages[index];
@@ -77,26 +73,7 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
         message.bytes = message.bytes.saturating_add(wire.size.bytes);
     }
     find_riders(net, &mut messages);
-    let repeated = messages.iter().enumerate().filter(|(_, it)| is_repeated(net, it.sent[0], it.to));
-    let repeat = |(position, message): (usize, &Message)| {
-        let sent = Wires::from_iter(message.sent.iter().map(|wire| net.twin_wires[wire]));
-        Message {
-            from: net.wire(sent[0]).place,
-            sent,
-            received: Wires::new(),
-            repeats: Some(position),
-            ..message.clone()
-        }
-    };
-    messages.extend(Vec::from_iter(repeated.map(repeat)));
     messages
-}
-
-/// Whether a twin sends a wire to some place too.
-fn is_repeated(net: &Net, wire: WireId, to: Place) -> bool {
-    net.twin_wires
-        .get(&wire)
-        .is_some_and(|&twins| [wire, twins].iter().all(|&it| net.machine(it) != to.machine()))
 }
 
 /// For each piece of work, the most moves on any path that ends with it.

@@ -11,17 +11,18 @@ use crate::links::Links;
 const FAN_OUT: usize = 8;
 /// Machines that hold shards pass it on to up to this many each, if they can then reach all the rest. Any more would make their
 /// frames the limit of a step.
-const MOST_FAN_OUT: usize = 32;
+pub(crate) const MOST_FAN_OUT: usize = 32;
 
 /// The edges, as parent and child, of a tree over some machines and any relays that cuts call for. The first so many of the
-/// machines are `holders`.
+/// machines are `holders`, and no more than the first `inner` may have children.
 pub(super) fn tree(
     root: MachineId,
-    (mut waiting, holders): (Vec<MachineId>, usize),
+    (mut waiting, [holders, inner]): (Vec<MachineId>, [usize; 2]),
     links: &Links,
 ) -> Vec<(MachineId, MachineId)> {
     waiting.retain(|&machine| machine != root);
     let fan_out = (FAN_OUT..=MOST_FAN_OUT).find(|it| it * holders >= waiting.len()).unwrap_or(FAN_OUT);
+    let fan_out = fan_out.max(waiting.len().div_ceil(inner));
     let mut reached = vec![root];
     let mut edges = Vec::new();
     let mut served = 0;

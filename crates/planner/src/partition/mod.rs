@@ -8,18 +8,18 @@ mod piggyback;
 mod programs;
 mod stages;
 mod transfers;
-mod twins;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(crate) use bundle::{Message, bundle};
+pub(crate) use launch::MOST_FAN_OUT;
 pub(crate) use mirror::mirror_writes;
 pub(crate) use stages::check_stages;
-use stepwise_program::{Action, MachineId, MachinePlan, Place};
+use stepwise_program::{Action, Backup, MachineId, MachinePlan, Place};
 pub(crate) use transfers::insert_transfers;
-pub(crate) use twins::repeat_leaves;
 
+use crate::cover;
 use crate::links::Links;
 use crate::net::Net;
 use crate::threads::Threads;
@@ -27,7 +27,7 @@ use crate::threads::Threads;
 /// Each machine's programs, and its place in the launch tree.
 pub(crate) fn machine_plans(
     (net, messages, order): (&Net, &[Message], &[u32]),
-    root: MachineId,
+    (root, backups): (MachineId, &[Backup]),
     links: &Links,
     threads: Threads,
 ) -> BTreeMap<MachineId, Arc<MachinePlan>> {
@@ -59,9 +59,12 @@ pub(crate) fn machine_plans(
     let writers: BTreeSet<_> = writes.map(|work| work.place.machine()).collect();
     let uses = net.work.iter().filter(|work| work.action.as_ref().and_then(Action::shard).is_some());
     let holders: BTreeSet<_> = uses.map(|work| work.place.machine()).collect();
-    let mut members = Vec::from_iter(machines.keys().copied());
+    let excused = cover::excused(backups, |machine| machines.contains_key(&machine));
+    let mut members = Vec::from_iter(machines.keys().copied().filter(|machine| !excused.contains(machine)));
     members.sort_by_key(|machine| (!writers.contains(machine), !holders.contains(machine)));
-    for (parent, child) in launch::tree(root, (members, holders.len()), links) {
+    let counts = [holders.len(), members.len()];
+    members.extend(&excused);
+    for (parent, child) in launch::tree(root, (members, counts), links) {
         machines.entry(child).or_default().parent = Some(parent);
         machines.entry(parent).or_default().children.push(child);
         pairs.insert((parent, child));
@@ -69,5 +72,6 @@ pub(crate) fn machine_plans(
     let both_ways: BTreeSet<_> =
         pairs.into_iter().filter(|(a, b)| a != b).flat_map(|(a, b)| [(a, b), (b, a)]).collect();
     both_ways.into_iter().for_each(|(machine, peer)| machines.entry(machine).or_default().peers.push(peer));
+    cover::seat_guests(&mut machines, backups, excused);
     machines.into_iter().map(|(machine, part)| (machine, part.into())).collect()
 }

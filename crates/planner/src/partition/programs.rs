@@ -30,10 +30,6 @@ pub(super) fn cut(
     let (mut duties, mut edges) = (FxHashMap::<Place, Duties>::default(), Vec::new());
     for (position, message) in messages.iter().enumerate() {
         duties.entry(message.from).or_default().sends.push(position);
-        if let Some(original) = message.repeats {
-            edges.push(edges[original]);
-            continue;
-        }
         let receives = &mut duties.entry(message.to).or_default().receives;
         edges.push(EdgeId(receives.len() as u32));
         receives.push(position);

@@ -8,7 +8,7 @@ use stepwise_graph::TaskKind;
 use stepwise_program::{MachineId, Place, Takeover, TaskId};
 
 use super::Change;
-use super::pins::Pins;
+use crate::pins::Pins;
 use crate::{Plan, Task};
 
 /// The heir of each machine that leaves.

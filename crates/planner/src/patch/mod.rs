@@ -10,17 +10,18 @@
 mod editor;
 mod heirs;
 mod moves;
-mod pins;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use stepwise_graph::{Op, Step, UpdateKind, VariableRef};
-use stepwise_program::{Action, Cover, Homes, MachineId, ShardRef, Standbys, Takeover, TaskId};
+use stepwise_program::{Action, Homes, MachineId, Repeats, ShardRef, Standbys, Takeover, TaskId};
 
 use self::editor::{Editor, program_of, standby_work};
 use self::heirs::Heir;
 use self::moves::Move;
-use self::pins::Pins;
+use crate::cover;
+use crate::pins::Pins;
 use crate::place::shard_bytes;
 use crate::{Cluster, Costs, Plan};
 
@@ -77,13 +78,12 @@ pub fn patch(plan: &mut Plan, change: &Change) -> Option<Patch> {
             && shard_bytes(&[variable], shard.index as usize) > MOST_REPEATED_BYTES
     };
     let has_edits = !(moves.is_empty() && dropped.is_empty() && missing.is_empty());
-    // The editor takes each receive to have one send.
-    if missing.values().flatten().any(is_too_large)
-        || has_edits && plan.precedent.choices.cover != Cover::None
-    {
+    if missing.values().flatten().any(is_too_large) {
         return None;
     }
-    let is_provisional = has_edits || heirs.values().any(Heir::is_busy);
+    let repeats = plan.machines[&plan.root].repeats.clone();
+    let is_provisional =
+        has_edits || heirs.values().any(Heir::is_busy) || !repeats.backups.is_empty() && !heirs.is_empty();
 
     let mut editor = Editor::new(&mut plan.machines);
     dropped.iter().for_each(|(&task, shards)| editor.drop_standby_work(task, shards));
@@ -91,7 +91,7 @@ pub fn patch(plan: &mut Plan, change: &Change) -> Option<Patch> {
     let mut rewritten = editor.finish();
 
     rewritten.extend(heirs.iter().flat_map(|(&left, heir)| [left, heir.machine]));
-    let takeovers = heirs.into_iter().map(|(left, heir)| heir.take_over(left, plan)).collect();
+    let takeovers: Vec<_> = heirs.into_iter().map(|(left, heir)| heir.take_over(left, plan)).collect();
 
     let mut editor = Editor::new(&mut plan.machines);
     for (standby, shards) in missing {
@@ -100,8 +100,26 @@ pub fn patch(plan: &mut Plan, change: &Change) -> Option<Patch> {
             .for_each(|shard| editor.repeat_write(shard, *holders_of(change.homes, shard), standby));
     }
     rewritten.extend(editor.finish());
+    if !repeats.backups.is_empty() {
+        review_backups(plan, &repeats, !takeovers.is_empty(), &mut rewritten);
+    }
     plan.standbys = change.standbys.to_vec();
     Some(Patch { takeovers, rewritten, is_provisional })
+}
+
+/// Backups stay only while their guests are still copies of parts that keep nothing. A takeover tells every machine that they have gone.
+fn review_backups(
+    plan: &mut Plan,
+    repeats: &Repeats,
+    has_takeovers: bool,
+    rewritten: &mut BTreeSet<MachineId>,
+) {
+    if !has_takeovers && rewritten.is_disjoint(&repeats.excused) {
+        return cover::refresh_senders(&mut plan.machines, rewritten, repeats);
+    }
+    rewritten.extend(plan.machines.keys().filter(|_| !has_takeovers));
+    plan.machines.values_mut().for_each(|part| Arc::make_mut(part).repeats = Repeats::default());
+    Arc::make_mut(&mut plan.model).drop_backups();
 }
 
 /// A shard's home, or its standbys.

@@ -10,9 +10,9 @@ use stepwise_program::{Action, Instruction, Place, ShardRef, Slot, TaskId};
 
 use super::editor::{Editor, program_of, standby_work};
 use super::heirs::Heirs;
-use super::pins::Pins;
 use super::{Change, holders_of};
 use crate::Plan;
+use crate::pins::Pins;
 use crate::place::Anchor;
 
 /// One task's instructions but for its receives and its work as a standby, each with the task whose program it joins.

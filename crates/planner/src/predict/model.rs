@@ -6,8 +6,9 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use stepwise_graph::{NodeId, VariableRef};
-use stepwise_program::{Action, LEAST_REACH, Place, Register, ShardRef, Takeover};
+use stepwise_program::{Action, Backup, LEAST_REACH, MachineId, Place, Register, ShardRef, Takeover};
 
+use crate::memory::MemoryFit;
 use crate::net::{Net, WireId};
 use crate::partition::Message;
 use crate::step_memory::StepMemory;
@@ -28,6 +29,8 @@ pub struct Model {
     pub(super) has_owners: bool,
     /// Whether rows have owners, which need the ids of later steps.
     pub(super) looks_ahead: bool,
+    /// By part.
+    pub(super) backups: BTreeMap<MachineId, Backup>,
 }
 
 /// An instruction, or one end of a message.
@@ -60,16 +63,15 @@ pub(super) enum Kind {
 
 impl Model {
     pub(crate) fn new(
-        net: &Net,
-        messages: &[Message],
-        order: &[u32],
-        most_in_flight: u32,
-        step_memory: StepMemory,
+        (net, messages, order): (&Net, &[Message], &[u32]),
+        fit: &MemoryFit,
+        backups: &[Backup],
     ) -> Self {
         let model = Self {
             overlap: net.overlap,
-            step_memory: Some(step_memory),
-            ..Self::without_jobs(most_in_flight)
+            step_memory: Some(fit.step.clone()),
+            backups: backups.iter().map(|&backup| (backup.part, backup)).collect(),
+            ..Self::without_jobs(fit.most_in_flight)
         };
         let (processes, needs, stores, owned) = Default::default();
         let jobs = Vec::with_capacity(2 * messages.len() + net.work.len());
@@ -90,6 +92,7 @@ impl Model {
             overlap: 1,
             has_owners: false,
             looks_ahead: false,
+            backups: BTreeMap::new(),
         }
     }
 
@@ -119,6 +122,10 @@ impl Model {
                 }
             }
         }
+    }
+
+    pub(crate) fn drop_backups(&mut self) {
+        self.backups.clear();
     }
 
     pub(crate) fn places(&self) -> &[Place] {
@@ -173,12 +180,20 @@ impl Builder {
 
     fn add_message(&mut self, message: &Message, net: &Net) {
         let share = if message.least_lead.is_some() { RIDER_SHARE } else { 1.0 };
-        let [send, receive] = [(message.from, true), (message.to, false)].map(|(place, is_send)| {
+        let ends = [(message.from, message.to, true), (message.to, message.from, false)];
+        let [send, receive] = ends.map(|(place, other, is_send)| {
             let is_local = message.from.machine() == message.to.machine();
             let kind = if is_local {
                 Kind::Message { is_send, share }
             } else {
-                Kind::Frame { bytes: message.bytes, is_send, share }
+                let is_doubled =
+                    self.model.backups.get(&other.machine()).is_some_and(|it| it.is_always_awake);
+                let copies = 1 + u32::from(is_doubled);
+                Kind::Frame {
+                    bytes: message.bytes.saturating_mul(copies.into()),
+                    is_send,
+                    share: share * f64::from(copies),
+                }
             };
             self.add(place, kind, message.chained)
         });

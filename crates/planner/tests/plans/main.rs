@@ -1,5 +1,6 @@
 //! Plans, checked for their structure and run in one process against the serial interpreter.
 
+mod backups;
 mod bags;
 mod chain;
 mod delay;
@@ -17,7 +18,6 @@ mod scale;
 mod shape;
 mod sketch;
 mod streams;
-mod twins;
 mod validate;
 
 use std::sync::Arc;

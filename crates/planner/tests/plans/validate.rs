@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::{Op, Step};
 use stepwise_planner::{Cluster, Plan};
-use stepwise_program::{Action, Cover, Homes, Instruction, MachineId, Place, Program, ShardRef, TaskId};
+use stepwise_program::{Action, Homes, Instruction, MachineId, Place, Program, ShardRef, TaskId};
 
 pub fn programs(plan: &Plan) -> BTreeMap<Place, &Program> {
     let mut programs = BTreeMap::new();
@@ -28,6 +28,7 @@ pub fn validate(plan: &Plan, step: &Step, cluster: &Cluster, homes: &[Homes]) {
     programs.values().for_each(|program| slots_are_filled_once_before_use(program));
     programs.values().for_each(|program| registers_are_filled_once(program));
     sends_match_receives(plan, &programs);
+    crate::backups::validate(plan, cluster);
     links_are_legal(plan, cluster);
     launches_reach_every_machine(plan);
     shards_are_touched_only_by_their_holders(plan, step, homes);
@@ -59,7 +60,7 @@ fn registers_are_filled_once(program: &Program) {
 }
 
 fn sends_match_receives(plan: &Plan, programs: &BTreeMap<Place, &Program>) {
-    let mut matched = BTreeMap::new();
+    let mut matched = BTreeSet::new();
     for (_, instruction) in instructions(plan) {
         if let Action::Send { to, edge } = instruction.action {
             let receive = &programs[&to].instructions[edge.index()];
@@ -67,11 +68,9 @@ fn sends_match_receives(plan: &Plan, programs: &BTreeMap<Place, &Program>) {
                 (&receive.action, receive.outputs.len()),
                 (&Action::Receive, instruction.inputs.len())
             );
-            *matched.entry((to, edge)).or_insert(0) += 1;
+            assert!(matched.insert((to, edge)), "two sends share a receive");
         }
     }
-    let most = 1 + usize::from(plan.precedent.choices.cover != Cover::None);
-    assert!(matched.values().all(|&sends| sends <= most), "two sends share a receive");
     assert_eq!(matched.len(), instructions(plan).filter(|(_, x)| x.action == Action::Receive).count());
 }
 

@@ -42,13 +42,6 @@ use super::Lowering;
 pub(super) type Trees = FxHashMap<(Vec<Subtree>, Shape), Rc<Tree>>;
 
 impl Lowering<'_> {
-    /// Runs `add`, and marks the work that it adds if that is a leaf's. Work that lacks the mark is only not repeated on a twin.
-    pub(super) fn for_part<T>(&mut self, is_leaf: bool, add: impl FnOnce(&mut Self) -> T) -> T {
-        let (first, result) = (self.net.work.len(), add(self));
-        self.net.work[first..].iter_mut().for_each(|work| work.is_of_leaf = is_leaf);
-        result
-    }
-
     /// The same leaves and shape always give the same tree, so that all that goes along it can share frames.
     pub(super) fn tree(&mut self, leaves: &[Subtree], shape: Shape) -> Rc<Tree> {
         let grow = |(leaves, shape): &(Vec<Subtree>, Shape)| Tree::new(leaves, shape, self.flow.costs).into();

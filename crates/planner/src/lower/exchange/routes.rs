@@ -235,9 +235,7 @@ impl<'l, 'a> Builder<'l, 'a> {
         let is_remote = |lane: &Lane| self.lowering.net.machine(lane.ids) != place.machine();
         let is_long = count(sources) >= LONG_ROUTE_IDS && sources.iter().all(is_remote);
         let router = if is_long { Place::Agent(place.machine()) } else { place };
-        let outputs = self.lowering.for_part(sources[0].is_replica, |it| {
-            it.emit_pass(action, router, inputs, &sizes, count(sources))
-        });
+        let outputs = self.lowering.emit_pass(action, router, inputs, &sizes, count(sources));
         let lane = |(index, (&ids, (count, dispatch)))| Lane {
             index,
             is_replica: false,

@@ -113,10 +113,7 @@ impl Lowering<'_> {
                 continue;
             }
             let inputs = std::iter::once(*map).chain(arrived).collect();
-            let work = Work {
-                is_of_leaf: sources[0].is_replica,
-                ..self.pass(Action::Stitch, *place, inputs, count(sources))
-            };
+            let work = self.pass(Action::Stitch, *place, inputs, count(sources));
             let user =
                 |lane: &Lane| users.as_ref().filter(|_| lane.is_replica).map(|tasks| tasks[lane.index]);
             let stitched = self.emit_for_lanes(work, sources, sources.iter().map(user).collect(), row_bytes);
@@ -136,8 +133,7 @@ impl Lowering<'_> {
         sums.resize(exchange.lanes, WireId(0));
         for junction @ Junction { place, map, sources, targets } in &exchange.junctions {
             if let Some(pooled) = pooled.as_ref().filter(|_| sources[0].is_replica) {
-                let combined =
-                    self.for_part(true, |it| it.combine_bags(exchange, junction, variable, pooled));
+                let combined = self.combine_bags(exchange, junction, variable, pooled);
                 self.fill_lanes(targets, combined, &mut sums);
                 continue;
             }
@@ -146,10 +142,7 @@ impl Lowering<'_> {
             }
             let action = self.combine(variable, sources.iter().map(|lane| lane.first_replica).collect());
             let inputs = std::iter::once(*map).chain(sources.iter().map(|lane| sums[lane.index])).collect();
-            let work = Work {
-                is_of_leaf: sources[0].is_replica,
-                ..self.pass(action, *place, inputs, count(sources))
-            };
+            let work = self.pass(action, *place, inputs, count(sources));
             let combined =
                 self.emit_for_lanes(work, targets, targets.iter().map(|lane| lane.home).collect(), row_bytes);
             self.fill_lanes(targets, combined, &mut sums);

@@ -104,10 +104,8 @@ impl Lowering<'_> {
             let (ends, user) = helpers.unwrap_or((vec![*place], *place));
             let own = |(at, &term)| Subtree { replicas: at..at + 1, place: self.net.wire(term).place };
             let own = Vec::from_iter(replicas.clone().zip(terms).map(own));
-            self.for_part(true, |it| {
-                let stripes = it.merge_straight(merge, &own, terms.to_vec(), ends);
-                it.join_stripes(stripes, user)
-            })
+            let stripes = self.merge_straight(merge, &own, terms.to_vec(), ends);
+            self.join_stripes(stripes, user)
         };
         let partials = leaves.iter().map(merge_leaf).collect();
         (leaves, partials)
@@ -130,11 +128,7 @@ impl Lowering<'_> {
                 _ => (Action::SumOf { term: matmul.clone(), leaves }, *place),
             };
             let seconds = flow.seconds(term) * replicas.len() as f64;
-            self.push(
-                Work { seconds, is_of_leaf: true, ..Work::new(action, place, inputs, term) },
-                [size],
-                true,
-            )[0]
+            self.push(Work { seconds, ..Work::new(action, place, inputs, term) }, [size], true)[0]
         };
         leaves.iter().map(sum).collect()
     }
@@ -169,10 +163,7 @@ impl Lowering<'_> {
         let merge_part = |part: &Part, group: Vec<Partial>| {
             let merged = if part.is_leaf { group[0].1 } else { self.merge_at(merge, group, part.place()) };
             let first_replica = part.subtree.replicas.start as u32;
-            self.for_part(part.is_leaf, |it| it.divide_at(part, merged))
-                .into_iter()
-                .map(|wire| (first_replica, wire))
-                .collect()
+            self.divide_at(part, merged).into_iter().map(|wire| (first_replica, wire)).collect()
         };
         let stripes = tree.forward(partials.into_iter().map(|wire| vec![(0, wire)]), merge_part);
         stripes.into_iter().map(|(_, wire)| wire).collect()
@@ -228,7 +219,7 @@ impl Lowering<'_> {
         tree.backward(stripes, |part, wires| match wires[..] {
             [only] if part.is_leaf => only,
             _ => *joined.entry((part.place(), part.stripes.clone())).or_insert_with(|| {
-                let wire = self.for_part(part.is_leaf, |it| it.concat_at(part.place(), wires.into()));
+                let wire = self.concat_at(part.place(), wires.into());
                 self.net.set_dispatch(wire, dispatch);
                 wire
             }),

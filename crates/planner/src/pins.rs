@@ -6,7 +6,7 @@ use stepwise_program::TaskSpec;
 
 use crate::place::Anchor;
 
-pub(super) struct Pins<'a> {
+pub(crate) struct Pins<'a> {
     /// For each node. All that share an anchor stay together.
     anchors: Vec<Anchor>,
     /// The anchors that some node is near.

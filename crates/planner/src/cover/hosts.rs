@@ -1,0 +1,99 @@
+//! Chooses the machine that repeats each part. The least steady parts choose first, and each machine takes one guest.
+
+use std::collections::BTreeSet;
+
+use stepwise_graph::TaskKind;
+use stepwise_program::{Backup, Cover, MachineId, Place, TaskId};
+
+use super::parts::{Part, Parts};
+use crate::flow::Flow;
+use crate::memory::MemoryFit;
+use crate::partition::MOST_FAN_OUT;
+use crate::pins::Pins;
+use crate::place::Placement;
+use crate::{Cluster, Task};
+
+/// The backups, in order of part. Their memory is added to `fit`, and they cost it none of the steps that a client keeps in flight.
+pub(crate) fn choose_hosts(
+    (cover, most_machines): (Cover, usize),
+    Parts(parts): &Parts,
+    (flow, cluster, placement): (&Flow, &Cluster, &Placement),
+    pins: &Pins,
+    fit: &mut MemoryFit,
+) -> Vec<Backup> {
+    let is_present = |machine| cluster.tasks.iter().any(|task| task.id.machine == machine);
+    // Any machine may then have to pass launches on, and any two may have to talk.
+    if cover == Cover::None || cluster.cuts.iter().any(|&(one, other)| is_present(one) && is_present(other)) {
+        return Vec::new();
+    }
+    let (costs, is_always_awake) = (flow.costs, cover == Cover::Pairs);
+    let unsteadiness = |machine: &MachineId| costs.unsteadiness(*machine).to_bits();
+    let (bound, mut free): (Vec<_>, Vec<_>) = parts.keys().copied().partition(|it| parts[it].is_bound);
+    free.sort_by_key(unsteadiness);
+
+    let computing = cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare);
+    let computing = BTreeSet::from_iter(computing.map(|task| task.id.machine));
+    let mut hosts = Vec::from_iter(computing.into_iter().filter(|&it| !costs.measure(it).is_late()));
+    // A guest would hold up the chain on a machine that owns rows.
+    hosts.sort_by_key(|host| (parts.get(host).map(|part| part.is_bound), unsteadiness(host)));
+    let idle = hosts.partition_point(|host| !parts.contains_key(host));
+    let most_idle = most_machines.saturating_sub(hosts.len() - idle).min(idle);
+    hosts.drain(most_idle..if is_always_awake { hosts.len() } else { idle });
+
+    let mut chooser =
+        Chooser { cluster, placement, pins, steps: fit.most_in_flight.min(costs.steps_in_flight), fit };
+    let mut backups = Vec::new();
+    // Launches pass only through the machines that a commit waits for.
+    for &part in free.iter().rev().take(bound.len() * MOST_FAN_OUT / 2) {
+        if let Some(at) =
+            hosts.iter().position(|&host| host != part && chooser.suits(host, part, &parts[&part]))
+        {
+            let host = hosts.remove(at);
+            chooser.admit(host, part, &parts[&part]);
+            backups.push(Backup { part, host, is_always_awake });
+        }
+    }
+    backups.sort_by_key(|backup| backup.part);
+    backups
+}
+
+struct Chooser<'a> {
+    cluster: &'a Cluster,
+    placement: &'a Placement,
+    pins: &'a Pins<'a>,
+    /// Those in flight.
+    steps: u32,
+    fit: &'a mut MemoryFit,
+}
+
+impl Chooser<'_> {
+    /// Whether the host has a task like each of the part's under the same index, which the constraints allow and which has room.
+    fn suits(&self, host: MachineId, machine: MachineId, part: &Part) -> bool {
+        part.nodes.iter().all(|(&index, nodes)| {
+            let [own, other] = [machine, host].map(|machine| TaskId { machine, index });
+            let (Some(from), Some(to)) = (self.task(own), self.task(other)) else { return false };
+            to.spec.kind == from.spec.kind
+                && !to.spare
+                && nodes.iter().all(|&node| self.pins.allow(self.pins.anchor(node), &from.spec, &to.spec))
+                && self.steps_that_fit(other, self.fit.needs(own)) >= self.steps
+        })
+    }
+
+    fn admit(&mut self, host: MachineId, machine: MachineId, part: &Part) {
+        for &index in part.nodes.keys() {
+            let [own, other] = [machine, host].map(|machine| TaskId { machine, index });
+            let bytes = self.fit.needs(own);
+            self.fit.add_guest(other, bytes, self.steps_that_fit(other, bytes));
+        }
+    }
+
+    fn task(&self, task: TaskId) -> Option<&Task> {
+        self.cluster.task(Place::Task(task))
+    }
+
+    fn steps_that_fit(&self, task: TaskId, guest_bytes: u64) -> u32 {
+        let free_bytes = self.cluster.position(task).map_or(0, |at| self.placement.free_bytes[at]);
+        let steps = free_bytes.checked_div(self.fit.needs(task) + guest_bytes).unwrap_or(u64::MAX);
+        steps.try_into().unwrap_or(u32::MAX)
+    }
+}

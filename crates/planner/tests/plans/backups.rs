@@ -1,0 +1,180 @@
+//! Plans in which machines repeat one another's parts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stepwise_graph::{Pure, Step};
+use stepwise_planner::{Cluster, Costs, Plan};
+use stepwise_program::{
+    Action, Backup, Cover, Exchange, ExchangeForm, Homes, Instruction, MachineId, MachinePlan, Place, Placer,
+    Repeats, TaskId,
+};
+
+use crate::equivalence::{odd_costs, seeds};
+use crate::models::Ranker;
+use crate::pipeline::Pipeline;
+use crate::random_graph::{Rng, feeds};
+use crate::random_trainer::{TABLE_ROWS, random_trainer};
+use crate::shape::between_hosts;
+use crate::validate::instructions;
+use crate::{cluster, late, plan_with};
+
+pub fn table(plan: &Plan) -> &Repeats {
+    &plan.machines[&plan.root].repeats
+}
+
+/// What must hold of every plan's backups.
+pub fn validate(plan: &Plan, cluster: &Cluster) {
+    let Repeats { backups, excused, .. } = table(plan);
+    if backups.is_empty() {
+        return assert!(plan.machines.values().all(|part| part.repeats == Repeats::default()));
+    }
+    for (machine, part) in &plan.machines {
+        assert_eq!((&part.repeats.backups, &part.repeats.excused), (backups, excused));
+        assert_eq!(part.repeats.senders.len(), part.agent.receives() as usize);
+        let guests = backups.iter().filter(|it| it.host == *machine).map(|it| &it.part);
+        assert!(guests.eq(part.repeats.guests.keys()));
+    }
+    for (from, instruction) in instructions(plan) {
+        if let Action::Send { to: Place::Agent(to), edge } = instruction.action {
+            assert_eq!(plan.machines[&to].repeats.senders[edge.index()], from.machine());
+            let hosts = |part| table(plan).backups_of(part).map(|it| it.host).chain([part]);
+            for (one, other) in hosts(from.machine()).flat_map(|one| hosts(to).map(move |other| (one, other)))
+            {
+                assert!(one == other || to == from.machine() || plan.machines[&one].peers.contains(&other));
+            }
+        }
+    }
+    for &Backup { part, host, .. } in backups {
+        let (own, guest) = (&plan.machines[&part], &plan.machines[&host].repeats.guests[&part]);
+        assert!(part != host && excused.contains(&part));
+        assert!(
+            own.agent == guest.agent
+                && own.tasks == guest.tasks
+                && own.repeats.senders == guest.repeats.senders
+        );
+        let has = |&index: &u16| cluster.tasks.iter().any(|task| task.id == TaskId { machine: host, index });
+        assert!(guest.tasks.keys().all(has));
+    }
+    for &machine in excused {
+        let part = &plan.machines[&machine];
+        assert!(part.parent.is_some() && part.children.is_empty());
+        assert!(
+            table(plan).backups_of(machine).count() == 1
+                || part.agent.instructions.is_empty() && part.tasks.is_empty()
+        );
+        others_wait_for_all_of(machine, part);
+    }
+}
+
+/// Goes back from a part's sends to other machines, and must come to every instruction that it has.
+fn others_wait_for_all_of(machine: MachineId, part: &MachinePlan) {
+    let tasks = part.tasks.iter().map(|(&index, program)| (Place::Task(TaskId { machine, index }), program));
+    let programs = BTreeMap::from_iter(tasks.chain([(Place::Agent(machine), &part.agent)]));
+    let (mut makers, mut sends, mut pending, mut count) = (BTreeMap::new(), BTreeMap::new(), Vec::new(), 0);
+    for (&place, program) in &programs {
+        for (at, instruction) in program.instructions.iter().enumerate() {
+            count += 1;
+            makers.extend(instruction.outputs.iter().map(|&slot| ((place, slot), at)));
+            match &instruction.action {
+                &Action::Send { to, edge } if to.machine() == machine => {
+                    _ = sends.insert((to, edge.index()), (place, at))
+                }
+                Action::Send { .. } => pending.push((place, at)),
+                Action::Keep(_) | Action::Recall { .. } | Action::Preview { .. } => {
+                    panic!("it has registers")
+                }
+                Action::Compute(pure) => assert!(pure.is_repeatable()),
+                action => assert!(action.shard().is_none()),
+            }
+        }
+    }
+    let mut reached = BTreeSet::new();
+    while let Some((place, at)) = pending.pop() {
+        if reached.insert((place, at)) {
+            let Instruction { action, inputs, after, .. } = &programs[&place].instructions[at];
+            let sure = if matches!(action, Action::Compute(Pure::Choose(_))) { &inputs[..1] } else { inputs };
+            pending.extend(sure.iter().chain(after).map(|&slot| (place, makers[&(place, slot)])));
+            pending.extend(sends.get(&(place, at)));
+        }
+    }
+    assert_eq!(reached.len(), count, "a step could commit before {machine:?} has run all of it");
+}
+
+fn covered(step: &Step, cluster: &Cluster, exchange: Exchange, costs: &Costs) -> (Plan, Vec<Homes>) {
+    plan_with(step, cluster, Placer::Exchange(exchange), costs).unwrap()
+}
+
+pub fn flat(cover: Cover, owners: u32) -> Exchange {
+    let (form, machines) = (Some(ExchangeForm::Flat), Some(Exchange::ALL_MACHINES));
+    Exchange { form, owners: Some(owners), machines, cover: Some(cover) }
+}
+
+/// The plan in which each idle host runs its guest in place of the machine whose part that is.
+fn on_the_hosts(plan: &Plan) -> Plan {
+    let mut moved = plan.clone();
+    for backup in &table(plan).backups {
+        let takeover = stepwise_program::Takeover::new(backup.part, backup.host, &moved.machines);
+        moved.machines.values_mut().for_each(|part| takeover.readdress(std::sync::Arc::make_mut(part)));
+        let lost = moved.machines.remove(&backup.part).unwrap();
+        let host = moved.machines.get_mut(&backup.host).unwrap();
+        takeover.merge(std::sync::Arc::make_mut(host), MachinePlan::clone(&lost));
+    }
+    moved
+}
+
+#[test]
+fn streams_equal_the_serial_run_whichever_host_runs_a_part() {
+    let forms = [ExchangeForm::Direct, ExchangeForm::Striped, ExchangeForm::Flat, ExchangeForm::Nested];
+    let mut paired = 0;
+    for seed in seeds(60) {
+        println!("seed {seed}");
+        let (step, mut rng) = (random_trainer(seed), Rng(!seed));
+        let cluster = cluster(2 + rng.below(8), 2 * (4 + rng.below(20)), rng.pick(&[1, 2, 3, 4]));
+        let exchange = Exchange { form: Some(rng.pick(&forms)), ..flat(Cover::Pairs, 2) };
+        let (plan, homes) = covered(&step, &cluster, exchange, &odd_costs(&mut rng));
+        paired += usize::from(!table(&plan).backups.is_empty());
+        let request = |_| (rng.below(2), feeds(&step, rng.below(30), TABLE_ROWS, &mut rng));
+        let mut requests = Vec::from_iter((0..24).map(request));
+        requests.sort_by_key(|(plan, _)| *plan);
+        let aborts = (0..rng.pick(&[0, 1, 3])).map(|_| rng.below(24)).collect();
+        let plans = [on_the_hosts(&plan), plan];
+        Pipeline::new(&step, &plans, &homes).run(&requests, rng.pick(&[1, 6, 16]), aborts, &mut rng);
+    }
+    assert!(paired >= 30, "only {paired} plans had pairs");
+}
+
+#[test]
+fn every_machine_that_owns_nothing_has_a_backup_and_the_latest_has_the_steadiest() {
+    let lateness = |machine: u32| f64::from(machine * 7 % 60) * 1e-4;
+    let costs = Costs { measures: late((0..60).map(lateness)), ..between_hosts() };
+    let (step, cluster) = (Ranker::FULL.step(), cluster(80, 400, 8));
+    let (plan, _) = covered(&step, &cluster, flat(Cover::Backups, 12), &costs);
+    let (backups, is_owner) = (&table(&plan).backups, |it: &MachineId| owns(&plan, *it));
+    let others = Vec::from_iter((10..60).map(MachineId).filter(|it| !is_owner(it)));
+    assert_eq!((others.len(), Vec::from_iter(backups.iter().map(|it| it.part))), (38, others.clone()));
+    assert!(backups.iter().all(|it| !it.is_always_awake));
+    let latest = backups.iter().max_by_key(|it| lateness(it.part.0).to_bits()).unwrap();
+    assert_eq!(Some(&latest.host), others.iter().min_by_key(|it| lateness(it.0).to_bits()));
+    assert!(plan.description.contains("repeat the work of 38 machines when they are late"));
+}
+
+fn owns(plan: &Plan, machine: MachineId) -> bool {
+    plan.machines[&machine].agent.instructions.iter().any(|it| matches!(it.action, Action::Keep(_)))
+}
+
+#[test]
+fn backups_take_memory_and_are_given_up_before_a_step_in_flight_is() {
+    let step = Ranker { towers: 16, shards: 4, rows: 20_000, ..Ranker::FULL }.step();
+    let (mut cluster, costs) = (cluster(4, 16, 2), between_hosts());
+    let plan = |cluster: &Cluster, cover| covered(&step, cluster, flat(cover, 2), &costs).0;
+    let needs = |plan: &Plan, task| plan.model.step_memory().unwrap().by_task[&task];
+    let (alone, backed) = (plan(&cluster, Cover::None), plan(&cluster, Cover::Backups));
+    let Backup { part, host, .. } = table(&backed).backups[0];
+    let [own, other] = [part, host].map(|machine| TaskId { machine, index: 0 });
+    assert_eq!(needs(&backed, other), needs(&alone, other) + needs(&alone, own));
+
+    cluster.tasks[4..].iter_mut().for_each(|task| task.spec.memory_bytes = 20 * needs(&alone, own));
+    let (alone, backed) = (plan(&cluster, Cover::None), plan(&cluster, Cover::Backups));
+    assert!(table(&backed).backups.is_empty());
+    assert_eq!(backed.model.most_in_flight(), alone.model.most_in_flight());
+}
