@@ -169,8 +169,16 @@ impl AgentProcess {
     }
 
     fn turn(&mut self, events: &mut Events) -> Result<ControlFlow<()>, WorkerError> {
-        let wake = self.deferred_until.into_iter().fold(self.next_tick.min(self.next_echo), Instant::min);
         let now = Instant::now();
+        let late = self
+            .agent
+            .next_deadline()
+            .map(|at| now + Duration::from_nanos((at - super::clock()).max(0) as u64));
+        let wake = self
+            .deferred_until
+            .into_iter()
+            .chain(late)
+            .fold(self.next_tick.min(self.next_echo), Instant::min);
         self.delays.end_turn(now);
         let is_ready = self.agent.is_ready()
             || self.mesh.is_undrained()
@@ -346,8 +354,7 @@ impl AgentProcess {
                     self.side_links.locate(MachineId(peer), address)
                 }
                 MeshEvent::Message(peer, message) => self.agent.peer_said(MachineId(peer), message),
-                MeshEvent::Broke(peer) if !self.agent.reports_link_to(MachineId(peer)) => {}
-                MeshEvent::Broke(peer) => self.report(Report::LinkBroke(MachineId(peer))),
+                MeshEvent::Broke(peer) => self.agent.link_broke(MachineId(peer)),
             }
         }
     }

@@ -8,7 +8,39 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MachineId, MachinePlan};
+use crate::{EdgeId, MachineId, MachinePlan};
+
+/// Tells the parts on one machine apart. Its own comes first, and then its guests, in the order of [`Repeats::backups`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seat(pub u8);
+
+impl Seat {
+    /// That of a machine's own part.
+    pub const OWN: Self = Self(0);
+}
+
+/// An edge's seat is in the bits above these. No program that fits in a message has so many receives.
+const POSITION_BITS: u32 = 24;
+
+impl EdgeId {
+    /// The same receive, in the part that has this seat.
+    #[inline]
+    pub fn at(self, seat: Seat) -> Self {
+        Self(self.position().0 | u32::from(seat.0) << POSITION_BITS)
+    }
+
+    /// The seat of the part that it leads to.
+    #[inline]
+    pub fn seat(self) -> Seat {
+        Seat((self.0 >> POSITION_BITS) as u8)
+    }
+
+    /// The edge as programs name it.
+    #[inline]
+    pub fn position(self) -> Self {
+        Self(self.0 & ((1 << POSITION_BITS) - 1))
+    }
+}
 
 /// One further host of a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +73,16 @@ impl Repeats {
     /// The backups of one part.
     pub fn backups_of(&self, part: MachineId) -> impl Iterator<Item = Backup> {
         self.backups.iter().copied().filter(move |backup| backup.part == part)
+    }
+
+    /// The seat of each backup on its host.
+    pub fn seats(&self) -> impl Iterator<Item = (Backup, Seat)> {
+        let mut guests = BTreeMap::<MachineId, u8>::new();
+        self.backups.iter().map(move |&backup| {
+            let count = guests.entry(backup.host).or_default();
+            *count = count.checked_add(1).expect("a machine has few guests");
+            (backup, Seat(*count))
+        })
     }
 
     /// All of it but the instructions.

@@ -10,7 +10,7 @@ mod precedent;
 mod program;
 mod takeover;
 
-pub use backups::{Backup, Repeats};
+pub use backups::{Backup, Repeats, Seat};
 pub use place::{MachineId, Place, TaskId, TaskSpec};
 pub use placer::{Cover, Exchange, ExchangeForm, Placer};
 pub use plan::{Homes, MachinePlan, Standbys};

@@ -19,6 +19,15 @@ pub enum Probe {
     ReaderCommittedBehindCheckpoint,
     /// A variable that a step had made again was dropped, since the step was refused.
     RefusedStepsVariableDropped,
+    // Backups.
+    /// A laggard or a guest dropped a step that had committed without it.
+    PassedRunDropped,
+    /// A backup was woken, since its part's own machine was late.
+    BackupWoken,
+    /// A backup's transfer came before that of its part's own machine.
+    BackupCameFirst,
+    /// Two hosts sent the same transfer, and their digests were compared.
+    DigestsCompared,
     // Rows on disk.
     /// A shard asked its disk for rows that a step wants.
     RowsReadFromDisk,

@@ -17,7 +17,7 @@ mod watchdog;
 pub use agent::{Agent, AgentOutput, Crowd, Depot, LONGEST_DEFERRAL, Usage};
 pub use executor::{BatchId, BatchRequest, Clock, Event, Executor, Job, Shards, Spawner, StageRequest};
 pub use fragments::SendQueues;
-pub use message::{FragmentHead, FromTask, PeerMessage, StreamMessage, ToTask};
+pub use message::{BackupId, FragmentHead, FromTask, PeerMessage, StreamMessage, ToTask};
 pub use task::{Paging, PartId, SaveBudget, Task, TaskOutput};
 pub use thresholds::Thresholds;
 pub use watchdog::{Activity, Watchdog};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::Payload;
-use stepwise_program::{EdgeId, Place, Program, TaskId};
+use stepwise_program::{EdgeId, Place, Program, Seat, TaskId};
 use stepwise_protocol::client::SaveProgress;
 use stepwise_protocol::control::{Abort, ChoreError, ChoreOrder, ChoreOutput, Health, ShardAssignment};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
@@ -12,6 +12,11 @@ use stepwise_protocol::{
 };
 use stepwise_tensor::{DType, Tensor};
 use stepwise_trace::Timeline;
+
+stepwise_tensor::id! {
+    /// A position among a plan's [backups](stepwise_program::Repeats::backups).
+    BackupId(u32)
+}
 
 /// From an agent to one of its tasks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,10 +32,14 @@ pub enum ToTask {
     Abort(Box<Abort>),
     /// The task's program of a plan, and the ids of the plan's variables.
     Install(PlanId, Program, Vec<VariableId>),
+    /// The task's program of one of the plan's guests.
+    InstallGuest(PlanId, Seat, Program),
     /// Forget a plan.
     Uninstall(PlanId),
     /// Start a step.
     Launch(Launch),
+    /// Start a guest's part of a step. The launch may be an old one.
+    LaunchGuest(Seat, Launch),
     /// Steps have committed.
     Advance(WorkspaceId, Epoch, Watermark),
     /// Tensors for a step.
@@ -52,7 +61,9 @@ impl ToTask {
             Self::Enter(workspace, ..) | Self::Advance(workspace, ..) | Self::SendTrace(workspace, ..) => {
                 Some(*workspace)
             }
-            Self::Launch(Launch { key, .. }) | Self::Transfer(Transfer { key, .. }) => Some(key.workspace),
+            Self::Launch(Launch { key, .. })
+            | Self::LaunchGuest(_, Launch { key, .. })
+            | Self::Transfer(Transfer { key, .. }) => Some(key.workspace),
             Self::Abort(abort) => Some(abort.last.workspace),
             Self::Chore(order) => Some(order.workspace),
             Self::Stream(_, StreamMessage::Ask { shard: (workspace, _), .. }) => Some(*workspace),
@@ -74,6 +85,8 @@ pub enum FromTask {
     Staged(StepKey),
     /// An operation failed.
     Failed(StepKey, Failure),
+    /// The task has run a guest's part of a step, or has failed in it.
+    GuestEnded(StepKey, Seat, Option<Failure>),
     /// What the task did in a trace's steps.
     Timeline(WorkspaceId, TraceId, Timeline),
     /// A long load has come this many thousandths of the way.
@@ -117,6 +130,8 @@ pub enum PeerMessage {
     Stream((u16, u16), StreamMessage),
     /// The sender also takes the pieces of streams at this address.
     SideLinkTo(String),
+    /// A backup runs these steps. A receiver says so to its host, and the host to all that send to its guest.
+    Awake(BackupId, Vec<StepKey>),
 }
 
 /// Says which transfer a [`PeerMessage::Fragment`] is of.

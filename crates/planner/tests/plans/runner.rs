@@ -163,6 +163,7 @@ impl<'a> Runner<'a> {
             for event in events {
                 match event {
                     Event::ReadBatch(_) | Event::ReadUpload(..) => unreachable!("no graph here reads files"),
+                    Event::GuestEnded(..) => unreachable!("no guest is installed here"),
                     Event::RunStage(_) => unreachable!("no graph here has code of its own"),
                     Event::Send(to, transfer) => {
                         if to.machine() != place.machine() {

@@ -1,10 +1,12 @@
 //! An agent's logic: whom it obeys, and where each command and message goes. What it does for a step is in `steps`.
 
+mod backups;
 mod crowding;
 mod deferred_sends;
 mod depot;
 mod echoes;
 mod fan_ins;
+mod guests;
 mod kept_plans;
 mod piggyback;
 mod relay;
@@ -14,7 +16,7 @@ mod trailing;
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::NodeId;
-use stepwise_program::{MachineId, Place, TaskId};
+use stepwise_program::{MachineId, Place, Seat, TaskId};
 use stepwise_protocol::control::{
     Abort, ChoreError, ChoreOutput, Command, Host, NewEpoch, Report, RoundTrip, Welcome,
 };
@@ -22,6 +24,7 @@ use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::step::Failure;
 use stepwise_protocol::{ChangeCount, ClusterId, Incarnation, PlanId, StepKey, Term, TraceId, WorkspaceId};
 
+use self::backups::Backups;
 pub use self::crowding::{Crowd, Usage};
 use self::deferred_sends::DeferredSends;
 pub use self::deferred_sends::LONGEST_DEFERRAL;
@@ -71,6 +74,9 @@ pub struct Agent {
     plans_by_peer: BTreeMap<MachineId, usize>,
     kept_plans: KeptPlans,
     staging: BTreeMap<StepKey, Staging>,
+    /// The steps that the agent's own program or a guest's has yet to end, each with the last earlier one that writes any of its variables.
+    running: BTreeMap<(StepKey, Seat), Option<StepKey>>,
+    backups: Backups,
     /// The plan of the last launch, and how many in a row it has had.
     streak: (PlanId, u32),
     executor: Executor,
@@ -97,6 +103,8 @@ impl Agent {
             plans_by_peer: BTreeMap::new(),
             kept_plans: KeptPlans::default(),
             staging,
+            running: BTreeMap::new(),
+            backups: Backups::default(),
             streak: Default::default(),
             executor,
             echoes,
@@ -175,6 +183,7 @@ impl Agent {
         self.parts.is_empty()
             && self.kept_plans.is_empty()
             && self.staging.is_empty()
+            && self.backups.is_empty()
             && self.depot.is_empty()
             && self.piggyback.is_empty()
             && self.executor.is_empty()
@@ -247,6 +256,8 @@ impl Agent {
         self.plans_by_peer.clear();
         self.relaying = Relaying::default();
         self.staging.clear();
+        self.running.clear();
+        self.backups = Backups::default();
         self.depot.clear();
         self.deferred = Default::default();
         self.piggyback = Piggyback::default();
@@ -301,6 +312,7 @@ impl Agent {
             Command::Advance(workspace, epoch, watermark) => {
                 if self.executor.commit(workspace, epoch, &watermark) {
                     self.tell_tasks(AgentOutput::TaskLater, &ToTask::Advance(workspace, epoch, watermark));
+                    self.drop_passed_steps();
                 }
             }
             Command::Chore(order) => {
@@ -345,6 +357,7 @@ impl Agent {
                 }
             }
             PeerMessage::Fragment(..) | PeerMessage::SideLinkTo(_) => {}
+            PeerMessage::Awake(backup, keys) => self.hear_awake(backup, keys),
             PeerMessage::Staged(key) => self.staged(key, Place::Agent(peer)),
             PeerMessage::Stream((from, to), message) => {
                 self.pass_on(
@@ -377,11 +390,10 @@ impl Agent {
             FromTask::Stream(to, message) => {
                 return self.pass_on(TaskId { machine: self.id(), index }, to, message);
             }
-            FromTask::Failed(key, mut failure) => {
-                if let Some(shortage) = &mut failure.shortage {
-                    shortage.task = Some(TaskId { machine: self.id(), index });
-                }
-                Report::Failed(key, failure)
+            FromTask::Failed(key, failure) => Report::Failed(key, self.in_task(index, failure)),
+            FromTask::GuestEnded(_, _, None) => return,
+            FromTask::GuestEnded(key, seat, Some(failure)) => {
+                return self.guest_failed(key, seat, self.in_task(index, failure));
             }
             FromTask::Timeline(workspace, trace, timeline) => Report::Timeline(workspace, trace, timeline),
             FromTask::Loading(chore, thousandths) => Report::Loading(chore, thousandths),
@@ -398,6 +410,11 @@ impl Agent {
             }
         };
         self.outputs.push(AgentOutput::Leader(report));
+    }
+
+    fn in_task(&self, index: u16, mut failure: Failure) -> Failure {
+        failure.shortage.iter_mut().for_each(|it| it.task = Some(TaskId { machine: self.id(), index }));
+        failure
     }
 
     fn pass_on(&mut self, from: TaskId, to: TaskId, message: StreamMessage) {
@@ -419,9 +436,7 @@ impl Agent {
         if self.executor.enter(workspace, epoch).is_lt() {
             return;
         }
-        self.staging.retain(|key, _| key.workspace != workspace || key.epoch == epoch);
-        self.piggyback.keep_only(|key| key.workspace != workspace || key.epoch == epoch);
-        self.reassembly.keep_only(|key| self.executor.is_live(key));
+        self.drop_ended_steps();
         let mut held = vec![Vec::new(); self.tasks.len()];
         for (task, charge) in shards {
             if let Some(held) = held.get_mut(usize::from(task)) {
@@ -437,9 +452,7 @@ impl Agent {
         if !self.executor.abort(&abort) {
             return;
         }
-        self.staging.retain(|&key, _| !abort.has_ended(key));
-        self.piggyback.keep_only(|key| !abort.has_ended(key));
-        self.reassembly.keep_only(|key| self.executor.is_live(key));
+        self.drop_ended_steps();
         let answer = Report::Aborted(abort.last.workspace, abort.last.epoch);
         self.tell_tasks(AgentOutput::Task, &ToTask::Abort(abort));
         self.outputs.push(AgentOutput::Leader(answer));

@@ -30,9 +30,9 @@ impl Piggyback {
         self.0.remove(&place).into_iter().flatten().map(|(transfer, _)| transfer)
     }
 
-    /// The places for which a transfer can wait no longer, given whether a step has so many earlier ones running.
-    pub fn overdue_places(&self, has_lead: impl Fn(StepKey, usize) -> bool) -> Vec<Place> {
-        let is_overdue = |(transfer, least_lead): &(Transfer, usize)| !has_lead(transfer.key, *least_lead);
+    /// The places for which a transfer can wait no longer, given whether its step has so many earlier ones running.
+    pub fn overdue_places(&self, has_lead: impl Fn(&Transfer, usize) -> bool) -> Vec<Place> {
+        let is_overdue = |(transfer, least_lead): &(Transfer, usize)| !has_lead(transfer, *least_lead);
         self.0.iter().filter(|(_, held)| held.iter().any(is_overdue)).map(|(&place, _)| place).collect()
     }
 

@@ -51,6 +51,9 @@ impl Agent {
     /// Sends a heartbeat to its relay, or else gives the reports that take it to the leader. One that `is_regular` is due only
     /// because its time has come.
     pub fn heartbeat(&mut self, mut health: Health, is_regular: bool) -> Vec<Report> {
+        if is_regular {
+            self.review_backups();
+        }
         health.unreachable.retain(|&peer| self.reports_link_to(peer));
         health.stalled.retain(|&peer| self.reports_link_to(peer));
         health.silences.retain(|(peer, _)| self.plans_by_peer.contains_key(peer));

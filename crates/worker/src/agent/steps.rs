@@ -1,15 +1,16 @@
 //! A step's way through an agent: down the launch tree, through the agent's own program, and back up as "staged".
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use stepwise_program::{Action, EdgeId, MachineId, MachinePlan, Place, Program, TaskId};
+use stepwise_program::{Action, EdgeId, MachineId, MachinePlan, Place, Program, Seat, TaskId};
 use stepwise_protocol::control::{Install, InstalledPart, PlanStamp, Report};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
+use super::backups::{Early, is_present};
 use super::fan_ins::{FanIns, Peers};
 use super::{Agent, AgentOutput, Crowd};
 use crate::executor::{BatchRequest, Event, Shards, starts_by_itself};
@@ -26,15 +27,22 @@ pub(super) struct Part {
     pub(super) plan: MachinePlan,
     /// What it is to be kept under, if it is to outlast the connection.
     pub(super) stamp: Option<(WorkspaceId, PlanStamp)>,
-    /// Each task with a program, and whether a launch should wake it.
-    tasks: Vec<(u16, bool)>,
-    /// The least lead of each of [`MachinePlan::riders`].
+    /// Its own programs, and then those of its guests.
+    pub(super) seats: Vec<Seated>,
+    /// The least lead of each of [`MachinePlan::riders`]. Here and below, an edge has the seat of its sender.
     riders: FxHashMap<(Place, EdgeId), usize>,
     /// [`MachinePlan::trailing`].
     trailing: FxHashSet<(Place, EdgeId)>,
     fan_ins: FanIns,
     exchanges_rows: bool,
     holds_shards: bool,
+}
+
+/// A machine's part, as one of its hosts has it.
+pub(super) struct Seated {
+    pub(super) part: MachineId,
+    /// Each task with a program, and whether a launch should wake it.
+    pub(super) tasks: Vec<(u16, bool)>,
 }
 
 /// A step that this machine has not yet reported.
@@ -44,10 +52,6 @@ pub(super) struct Staging {
     /// The agent itself, its tasks and its children, until each has staged.
     awaited: Vec<Place>,
     fetches: Vec<Tensor>,
-    /// Whether the agent's own program has yet to end.
-    is_running: bool,
-    /// The last earlier step of its epoch that writes any of its variables.
-    follows: Option<StepKey>,
 }
 
 impl Agent {
@@ -67,17 +71,35 @@ impl Agent {
             |program: &mut Program| if stamp.is_some() { program.clone() } else { std::mem::take(program) };
         let holds_shards =
             plan.tasks.values().flat_map(|it| &it.instructions).any(|it| it.action.shard().is_some());
-        let mut tasks = Vec::new();
-        for (&task, program) in &mut plan.tasks {
-            tasks.push((task, starts_by_itself(program)));
-            self.outputs
-                .push(AgentOutput::Task(task, ToTask::Install(id, hand_over(program), variables.clone())));
-        }
         let fan_ins = FanIns::of(&plan.agent);
         let exchanges_rows = plan.agent.instructions.iter().any(|it| matches!(it.action, Action::Route(_)));
-        self.executor.install(id, hand_over(&mut plan.agent), variables);
-        let riders = plan.riders.iter().map(|&(to, edge, lead)| ((to, edge), lead as usize)).collect();
-        let trailing = plan.trailing.iter().copied().collect();
+        self.backups.uninstall(id);
+        self.backups.install(self.id(), (workspace, id), &plan);
+        let guests = plan.repeats.seats().filter(|(backup, _)| backup.host == self.id());
+        let seating = [(self.id(), Seat::OWN)].into_iter().chain(guests.map(|(it, seat)| (it.part, seat)));
+        let (mut seats, mut riders, mut trailing) = (Vec::new(), FxHashMap::default(), FxHashSet::default());
+        for (part, seat) in Vec::from_iter(seating) {
+            let plan = match seat {
+                Seat::OWN => &mut plan,
+                _ => plan.repeats.guests.get_mut(&part).expect("a backup has its guest"),
+            };
+            let mut tasks = Vec::new();
+            for (&task, program) in &mut plan.tasks {
+                tasks.push((task, starts_by_itself(program)));
+                let install = match seat {
+                    Seat::OWN => ToTask::Install(id, hand_over(program), variables.clone()),
+                    _ => ToTask::InstallGuest(id, seat, hand_over(program)),
+                };
+                self.outputs.push(AgentOutput::Task(task, install));
+            }
+            match seat {
+                Seat::OWN => self.executor.install(id, hand_over(&mut plan.agent), variables.clone()),
+                _ => self.executor.install_guest(id, seat, hand_over(&mut plan.agent)),
+            }
+            riders.extend(plan.riders.iter().map(|&(to, edge, lead)| ((to, edge.at(seat)), lead as usize)));
+            trailing.extend(plan.trailing.iter().map(|&(to, edge)| (to, edge.at(seat))));
+            seats.push(Seated { part, tasks });
+        }
         self.take_part(id);
         plan.peers.iter().for_each(|&peer| *self.plans_by_peer.entry(peer).or_default() += 1);
         self.parts.insert(
@@ -85,7 +107,7 @@ impl Agent {
             Part {
                 plan,
                 stamp: stamp.map(|stamp| (workspace, stamp)),
-                tasks,
+                seats,
                 riders,
                 trailing,
                 fan_ins,
@@ -98,8 +120,16 @@ impl Agent {
 
     pub(super) fn uninstall(&mut self, plan: PlanId) {
         self.executor.uninstall(plan);
-        let tasks = self.take_part(plan).into_iter().flat_map(|part| part.tasks);
-        self.outputs.extend(tasks.map(|(task, _)| AgentOutput::TaskLater(task, ToTask::Uninstall(plan))));
+        self.backups.uninstall(plan);
+        let Some(part) = self.take_part(plan) else { return };
+        let tasks = BTreeSet::from_iter(part.seats.iter().flat_map(|it| &it.tasks).map(|&(task, _)| task));
+        self.outputs
+            .extend(tasks.into_iter().map(|task| AgentOutput::TaskLater(task, ToTask::Uninstall(plan))));
+        if !part.plan.repeats.backups.is_empty() {
+            self.staging.retain(|_, staging| staging.plan != plan);
+            self.running.retain(|&(key, seat), _| self.executor.is_running(key, seat));
+            self.send_what_is_no_longer_ahead();
+        }
     }
 
     fn take_part(&mut self, plan: PlanId) -> Option<Part> {
@@ -113,42 +143,70 @@ impl Agent {
     }
 
     pub(super) fn launch(&mut self, launch: Launch, feeds: Vec<Tensor>) {
-        if self.staging.contains_key(&launch.key) || !self.executor.launch(&launch, feeds) {
+        let is_new = !self.staging.contains_key(&launch.key) && self.executor.launch(&launch, feeds);
+        self.drop_passed_steps();
+        if !is_new {
             return;
         }
         let before = if self.streak.0 == launch.plan { self.streak.1 } else { 0 };
         self.streak = (launch.plan, before.saturating_add(1));
-        let (machine, part) = (self.id(), &self.parts[&launch.plan]);
+        let (key, machine, part) = (launch.key, self.id(), &self.parts[&launch.plan]);
         let mut awaited = vec![Place::Agent(machine)];
         for &child in &part.plan.children {
-            awaited.push(Place::Agent(child));
-            self.outputs.push(AgentOutput::Peer(child, PeerMessage::Launch(launch.clone().into())));
+            let (is_excused, is_present) =
+                (part.plan.repeats.excused.contains(&child), is_present(&launch, child));
+            assert!(is_present || is_excused, "only an excused machine is ever absent");
+            awaited.extend((!is_excused).then_some(Place::Agent(child)));
+            self.outputs.extend(
+                is_present.then(|| AgentOutput::Peer(child, PeerMessage::Launch(launch.clone().into()))),
+            );
         }
-        for &(index, wake) in &part.tasks {
+        for &(index, wake) in &part.seats[0].tasks {
             awaited.push(Place::Task(TaskId { machine, index }));
             let output = if wake { AgentOutput::Task } else { AgentOutput::TaskLater };
             self.outputs.push(output(index, ToTask::Launch(launch.clone())));
         }
-        let writers = launch.versions.iter().filter(|version| version.epoch == launch.key.epoch);
-        let follows = writers.map(|version| StepKey { ticket: version.ticket, ..launch.key }).max();
-        self.staging.insert(
-            launch.key,
-            Staging {
-                plan: launch.plan,
-                parent: part.plan.parent,
-                awaited,
-                fetches: Vec::new(),
-                is_running: true,
-                follows,
-            },
-        );
+        let staging = Staging { plan: launch.plan, parent: part.plan.parent, awaited, fetches: Vec::new() };
+        self.staging.insert(key, staging);
+        self.running.insert((key, Seat::OWN), predecessor(&launch));
+        for early in self.backups.launch(&launch, self.executor.now()) {
+            match early {
+                Early::Transfer(peer, transfer) => self.deliver(Some(peer), transfer),
+                Early::Awake(backup) => self.backups.note_awake(backup, vec![key]),
+            }
+        }
+        self.follow_orders();
     }
 
-    /// Takes a transfer from a peer, or else from this machine.
-    pub(super) fn deliver(&mut self, peer: Option<MachineId>, transfer: Transfer) {
+    /// Drops all that it holds of the steps that have committed without waiting for it.
+    pub(super) fn drop_passed_steps(&mut self) {
+        if !self.backups.is_empty() {
+            self.drop_ended_steps();
+            self.send_what_is_no_longer_ahead();
+        }
+    }
+
+    /// Drops all that it holds of the steps that have committed or been aborted, and of earlier epochs.
+    pub(super) fn drop_ended_steps(&mut self) {
+        let is_live = |key| self.executor.is_live(key);
+        self.staging.retain(|&key, _| is_live(key));
+        self.running.retain(|&(key, _), _| is_live(key));
+        self.piggyback.keep_only(is_live);
+        self.reassembly.keep_only(is_live);
+        self.backups.keep_only(is_live);
+    }
+
+    /// Takes a transfer from the host of another part, or else from within its own part.
+    pub(super) fn deliver(&mut self, host: Option<MachineId>, transfer: Transfer) {
+        if let Some(host) = host.filter(|_| self.backups.has_plans()) {
+            if self.executor.awaits_launch(transfer.key, Seat::OWN) {
+                return self.backups.keep_early(transfer.key, Early::Transfer(host, transfer));
+            }
+            self.backups.note_arrival(host, &transfer, self.executor.now());
+        }
         let edge = transfer.edge;
         if let Some(part) = self.executor.deliver(transfer).and_then(|plan| self.parts.get_mut(&plan)) {
-            part.fan_ins.note_arrival(edge, peer);
+            part.fan_ins.note_arrival(edge, host);
         }
     }
 
@@ -161,7 +219,9 @@ impl Agent {
         let is_steady =
             launches >= LEAST_LAUNCHES_IN_A_ROW && self.executor.running_steps() >= LEAST_STEPS_AHEAD;
         let part = self.parts.get(&plan).filter(|part| is_steady && part.exchanges_rows)?;
-        self.echoes.share_fewer_cores_than(part.plan.peers.len() * part.tasks.len()).then_some(())?;
+        // Any peer may wake a backup, or be the one whose transfer shows that another is late.
+        (!self.backups.has_plans()).then_some(())?;
+        self.echoes.share_fewer_cores_than(part.plan.peers.len() * part.seats[0].tasks.len()).then_some(())?;
         let mut awaited = Peers::new();
         for (other, lacks) in self.executor.lacking().take(2) {
             (other == plan).then(|| part.fan_ins.add_awaited(lacks, &mut awaited))??;
@@ -197,26 +257,51 @@ impl Agent {
                     let refusal = TensorError::Invalid("only a task can run a user's code".into());
                     events.extend(self.executor.batch_read(request.id, Err(refusal.into())));
                 }
-                // A machine that has taken over another's part runs both ends of the transfers between the two.
-                Event::Send(to, transfer) if to == Place::Agent(self.id()) => self.deliver(None, transfer),
+                Event::Send(to, transfer) if self.is_within_part(to, &transfer) => {
+                    self.deliver(None, transfer)
+                }
                 Event::Send(to, transfer) => self.send(to, transfer),
+                Event::GuestEnded(key, seat, Some(failure)) => self.guest_failed(key, seat, failure),
+                Event::GuestEnded(key, seat, None) => {
+                    self.running.remove(&(key, seat));
+                    self.send_what_is_no_longer_ahead();
+                }
                 Event::Failed(key, failure) => {
                     self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)))
                 }
                 Event::Done(key, fetches) => {
-                    self.staging
-                        .entry(key)
-                        .and_modify(|staging| (staging.fetches, staging.is_running) = (fetches, false));
+                    self.running.remove(&(key, Seat::OWN));
+                    self.staging.entry(key).and_modify(|staging| staging.fetches = fetches);
                     self.staged(key, Place::Agent(self.id()));
                     self.send_what_is_no_longer_ahead();
                 }
             }
+        }
+        if self.backups.has_plans() {
+            self.backups.wake_for_deadlines(self.executor.now());
+            self.follow_orders();
         }
         if self.deferred.is_clear_ahead() {
             self.send_deferred();
         }
         if !self.trailing.is_empty() {
             self.trailing.release(self.executor.is_ready(), self.executor.now(), &mut self.outputs);
+        }
+    }
+
+    /// The installed plan of a step that this machine has not yet reported, or that its guests may be running.
+    fn part_for(&self, key: StepKey) -> Option<&Part> {
+        let plan = self.staging.get(&key).map(|staging| staging.plan).or_else(|| self.backups.plan_of(key));
+        self.parts.get(&plan?)
+    }
+
+    /// A machine that has taken over another's part runs both ends of the transfers between the two.
+    fn is_within_part(&self, to: Place, Transfer { key, edge, .. }: &Transfer) -> bool {
+        match edge.seat() {
+            Seat::OWN => to == Place::Agent(self.id()),
+            Seat(seat) => {
+                self.part_for(*key).is_some_and(|it| to == Place::Agent(it.seats[usize::from(seat)].part))
+            }
         }
     }
 
@@ -248,8 +333,9 @@ impl Agent {
             }
             Place::Task(_) => self.send_now(to, transfer),
             Place::Agent(_) if self.trails(to, &transfer) => {
-                let frame = [transfer].into_iter().chain(self.piggyback.take(to));
-                self.trailing.hold(frame.map(|transfer| addressed(to, transfer)), self.executor.now());
+                let earlier = self.outputs.len();
+                self.send_now(to, transfer);
+                self.trailing.hold(self.outputs.drain(earlier..), self.executor.now());
             }
             Place::Agent(_) => {
                 self.deferred.passed_by(&transfer);
@@ -259,34 +345,45 @@ impl Agent {
     }
 
     fn trails(&self, to: Place, &Transfer { key, edge, .. }: &Transfer) -> bool {
-        let part = self.staging.get(&key).and_then(|staging| self.parts.get(&staging.plan));
-        part.is_some_and(|part| part.trailing.contains(&(to, edge)))
+        self.part_for(key).is_some_and(|part| part.trailing.contains(&(to, edge)))
     }
 
     /// Gives `None` unless the transfer can wait now for one that an earlier step will send the same way.
-    fn least_lead_to_ride(&self, to: Place, &Transfer { key, edge, .. }: &Transfer) -> Option<usize> {
-        let least_lead = *self.parts.get(&self.staging.get(&key)?.plan)?.riders.get(&(to, edge))?;
-        self.has_lead(key, least_lead).then_some(least_lead)
+    fn least_lead_to_ride(&self, to: Place, transfer: &Transfer) -> Option<usize> {
+        let least_lead = *self.part_for(transfer.key)?.riders.get(&(to, transfer.edge))?;
+        self.has_lead(transfer, least_lead).then_some(least_lead)
     }
 
-    /// Whether a step waits for at least so many others, one after another, that are still running in the agent.
-    fn has_lead(&self, key: StepKey, lead: usize) -> bool {
-        let before = |step: &&Staging| self.staging.get(&step.follows?).filter(|it| it.is_running);
-        std::iter::successors(self.staging.get(&key), before).nth(lead).is_some()
+    /// Whether a transfer's step waits for at least so many others, one after another, that its part is still running in the agent.
+    fn has_lead(&self, Transfer { key, edge, .. }: &Transfer, lead: usize) -> bool {
+        let running = |key: StepKey| self.running.get(&(key, edge.seat()));
+        std::iter::successors(running(*key), |before| running((**before)?)).nth(lead).is_some()
     }
 
     /// Riders go last, so that the receiver comes to the urgent transfer first.
     fn send_now(&mut self, to: Place, transfer: Transfer) {
-        self.outputs.push(addressed(to, transfer));
+        self.address(to, transfer);
         self.send_riders(to);
     }
 
-    fn send_riders(&mut self, to: Place) {
-        self.outputs.extend(self.piggyback.take(to).map(|transfer| addressed(to, transfer)));
+    pub(super) fn send_riders(&mut self, to: Place) {
+        self.piggyback.take(to).for_each(|transfer| self.address(to, transfer));
+    }
+
+    fn address(&mut self, to: Place, transfer: Transfer) {
+        match to {
+            Place::Task(task) => self.outputs.push(AgentOutput::Task(task.index, ToTask::Transfer(transfer))),
+            Place::Agent(part) => match self.backups.send(part, transfer) {
+                Some(it) if it.edge.seat() == Seat::OWN => {
+                    self.outputs.push(AgentOutput::Peer(part, PeerMessage::Transfer(it)))
+                }
+                _ => self.follow_orders(),
+            },
+        }
     }
 
     fn send_what_is_no_longer_ahead(&mut self) {
-        for to in self.piggyback.overdue_places(|key, lead| self.has_lead(key, lead)) {
+        for to in self.piggyback.overdue_places(|transfer, lead| self.has_lead(transfer, lead)) {
             self.send_riders(to);
         }
     }
@@ -297,7 +394,10 @@ impl Agent {
         let Some(staging) = self.staging.get_mut(&key) else { return };
         staging.awaited.retain(|&place| place != by);
         if staging.awaited.is_empty() {
-            let Staging { parent, fetches, .. } = self.staging.remove(&key).expect("found above");
+            let Staging { plan, parent, fetches, .. } = self.staging.remove(&key).expect("found above");
+            if self.parts.get(&plan).is_some_and(|part| part.plan.repeats.excused.contains(&self.id())) {
+                return;
+            }
             match parent.map(|parent| AgentOutput::Peer(parent, PeerMessage::Staged(key))) {
                 // The parent holds shards, so it can share the frame of their sums.
                 Some(word) if !self.trailing.is_empty() => self.trailing.hold([word], self.executor.now()),
@@ -311,9 +411,8 @@ impl Agent {
     }
 }
 
-fn addressed(to: Place, transfer: Transfer) -> AgentOutput {
-    match to {
-        Place::Task(task) => AgentOutput::Task(task.index, ToTask::Transfer(transfer)),
-        Place::Agent(peer) => AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)),
-    }
+/// The last earlier step of its epoch that writes any of a step's variables.
+pub(super) fn predecessor(launch: &Launch) -> Option<StepKey> {
+    let writers = launch.versions.iter().filter(|version| version.epoch == launch.key.epoch);
+    writers.map(|version| StepKey { ticket: version.ticket, ..launch.key }).max()
 }

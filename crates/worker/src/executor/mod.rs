@@ -15,6 +15,7 @@ mod run;
 mod runs;
 mod schedule;
 mod stages;
+mod standing;
 mod table;
 mod turn;
 
@@ -22,10 +23,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use stepwise_graph::NodeId;
-use stepwise_program::{EdgeId, Place, Program};
+use stepwise_program::{Action, EdgeId, Place, Program, Seat};
 use stepwise_protocol::control::Abort;
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::{Failure, Launch, Shortage, Transfer, Watermark};
-use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, Ticket, TraceId, VariableId, Version, WorkspaceId};
+use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, TraceId, VariableId, Version, WorkspaceId};
 use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
 use stepwise_tensor::account::Charging;
@@ -46,6 +48,7 @@ use self::run::Run;
 use self::runs::Runs;
 use self::schedule::Schedule;
 pub use self::stages::StageRequest;
+use self::standing::{Standing, is_live};
 use self::table::Table;
 pub(crate) use self::table::starts_by_itself;
 use crate::Thresholds;
@@ -56,12 +59,14 @@ pub type Shards = BTreeMap<(WorkspaceId, ShardId), Shard>;
 /// What running a program leads to.
 #[derive(Debug)]
 pub enum Event {
-    /// A transfer to deliver.
+    /// A transfer to deliver. Its edge has the seat of the part that sent it.
     Send(Place, Transfer),
     /// Every instruction of this step has run here. These are its fetches, if this is the root.
     Done(StepKey, Vec<Tensor>),
     /// An instruction failed, and the step will go no further here.
     Failed(StepKey, Failure),
+    /// A guest has run the step, or has failed in it.
+    GuestEnded(StepKey, Seat, Option<Failure>),
     /// A batch to read, and then give to [`Executor::batch_read`].
     ReadBatch(BatchRequest),
     /// A call of a user's own code, whose results are for [`Executor::batch_read`] too.
@@ -73,28 +78,15 @@ pub enum Event {
 /// Numbers the launches in the order that they arrived here.
 type RunId = u64;
 
-/// How far a workspace has come.
-struct Standing {
-    epoch: Epoch,
-    committed: Ticket,
-    /// No step up to this ticket is running. Steps that were overtaken lie between it and `committed`.
-    floor: Ticket,
-    /// The tickets above the floor that have been launched here, ascending.
-    launched: VecDeque<Ticket>,
-    /// False from losing the leader until a leader names the epoch again.
-    open: bool,
-    /// The latest in the epoch. Launches and transfers of the attempts that it has ended may still be on their way.
-    abort: Option<Box<Abort>>,
-}
-
 /// The steps in flight in one process.
 #[derive(Default)]
 pub struct Executor {
     tables: BTreeMap<PlanId, Tables>,
+    guest_tables: BTreeMap<(PlanId, Seat), Tables>,
     standings: BTreeMap<WorkspaceId, Standing>,
     runs: Runs,
     /// Transfers that overtook their launch.
-    early: BTreeMap<StepKey, Vec<Transfer>>,
+    early: BTreeMap<(StepKey, Seat), Vec<Transfer>>,
     /// The instructions that wait for each version.
     blocked: BTreeMap<ShardVersion, Vec<(RunId, u32)>>,
     registers: Registers,
@@ -116,8 +108,29 @@ pub struct Executor {
 impl Executor {
     /// Takes this process's program of a plan.
     pub fn install(&mut self, plan: PlanId, program: Program, variables: Vec<VariableId>) {
-        self.memory.iter_mut().for_each(|memory| memory.note_program(plan, program.bytes() as usize));
+        if let Some(memory) = &mut self.memory {
+            memory.forget_program(plan);
+            memory.note_program(plan, program.bytes() as usize);
+        }
         self.tables.insert(plan, Tables::new(Table::new(program, variables)));
+    }
+
+    /// Takes the program of one of the plan's guests, after its own if it has one.
+    pub fn install_guest(&mut self, plan: PlanId, seat: Seat, program: Program) {
+        let runs_anywhere =
+            |action: &Action| !matches!(action, Action::Compute(pure) if !pure.is_repeatable());
+        assert!(
+            program.instructions.iter().all(|it| runs_anywhere(&it.action)),
+            "only what is deterministic runs twice"
+        );
+        self.memory.iter_mut().for_each(|memory| memory.note_program(plan, program.bytes() as usize));
+        let table = Table::new(program, Vec::new());
+        assert!(seat != Seat::OWN && !table.uses_shards && !table.uses_registers, "a guest has no state");
+        self.guest_tables.insert((plan, seat), Tables::new(table));
+    }
+
+    fn tables_of(&mut self, plan: PlanId, seat: Seat) -> Option<&mut Tables> {
+        if seat == Seat::OWN { self.tables.get_mut(&plan) } else { self.guest_tables.get_mut(&(plan, seat)) }
     }
 
     /// Counts what the buffers of each user's saves take against that user.
@@ -137,13 +150,16 @@ impl Executor {
         self.memory.as_ref().is_some_and(Memory::is_cramped)
     }
 
-    /// Forgets a plan.
+    /// Forgets a plan. Only a laggard or a guest can still be running any of its steps, and nobody waits for those.
     pub fn uninstall(&mut self, plan: PlanId) {
         self.tables.remove(&plan);
+        self.guest_tables.retain(|&(other, _), _| other != plan);
         self.scratch = Scratch::default();
         self.memory.iter_mut().for_each(|memory| memory.forget_program(plan));
         self.schedule.keep_only(|plan| self.tables.contains_key(plan));
-        self.drop_stale_registers();
+        self.runs
+            .keep_only(|run| run.claim.plan != plan || run.table.uses_registers || run.table.uses_shards);
+        self.drop_stale();
     }
 
     /// The epoch that each workspace is in, or was last in.
@@ -160,16 +176,12 @@ impl Executor {
 
     /// Moves to `epoch`, dropping all work of earlier ones. Says how it compared with the epoch before.
     pub fn enter(&mut self, workspace: WorkspaceId, epoch: Epoch) -> std::cmp::Ordering {
-        let before = self.standings.get(&workspace);
-        let order = Some(epoch).cmp(&before.map(|standing| standing.epoch));
+        let order = Some(epoch).cmp(&self.standings.get(&workspace).map(|standing| standing.epoch));
+        if order.is_gt() {
+            self.standings.insert(workspace, Standing::new(epoch));
+        }
         if order.is_ge() {
-            let same = before.filter(|_| order.is_eq());
-            let (committed, floor) = same.map_or(Default::default(), |at| (at.committed, at.floor));
-            let abort = same.and_then(|at| at.abort.clone());
-            self.standings.insert(
-                workspace,
-                Standing { epoch, committed, floor, launched: VecDeque::new(), open: true, abort },
-            );
+            self.standings.entry(workspace).and_modify(Standing::reopen);
             // The last epoch is that of a dropped workspace, whose id is never used again.
             self.standings.retain(|_, standing| standing.epoch != Epoch(u64::MAX));
             self.drop_stale();
@@ -196,6 +208,7 @@ impl Executor {
     pub fn reset(&mut self) {
         self.standings.values_mut().for_each(|standing| standing.open = false);
         self.tables.clear();
+        self.guest_tables.clear();
         self.scratch = Scratch::default();
         self.memory.iter_mut().for_each(|memory| memory.forget_programs());
         self.schedule.keep_only(|_| false);
@@ -256,31 +269,40 @@ impl Executor {
         else {
             return false;
         };
-        standing.committed = standing.committed.max(watermark.committed);
-        standing.floor = standing.floor.max(watermark.floor());
-        while standing.launched.pop_front_if(|ticket| *ticket <= standing.floor).is_some() {}
-        if !self.early.is_empty() {
-            self.early.retain(|&key, _| is_live(&self.standings, key));
+        standing.note(watermark);
+        let is_passed = |key: StepKey| key.workspace == workspace && standing.has_passed(key.ticket);
+        // Rule: a run that the watermark has passed is dropped. Another host has done its work, and its inputs may never come.
+        if Probe::PassedRunDropped.hit_if(self.runs.iter().any(|(_, run)| is_passed(run.key))) {
+            self.drop_stale();
+        } else if !self.early.is_empty() {
+            self.early.retain(|&(key, _), _| is_live(&self.standings, key));
         }
         true
     }
 
     /// Starts a step. False if it is stale or a repeat, or its plan is unknown.
     pub fn launch(&mut self, launch: &Launch, feeds: Vec<Tensor>) -> bool {
-        let key = launch.key;
-        let current = self.commit(key.workspace, key.epoch, &launch.watermark);
-        let new = current && is_live(&self.standings, key) && self.runs.id_of(key).is_none();
-        let Some(tables) = self.tables.get(&launch.plan).filter(|_| new) else { return false };
-        let (table, observation) = tables.choose(launch.trace.is_some());
+        self.launch_at(Seat::OWN, launch, feeds)
+    }
+
+    /// The same, for the part at any seat. Only a machine's own is traced.
+    pub fn launch_at(&mut self, seat: Seat, launch: &Launch, feeds: Vec<Tensor>) -> bool {
+        let (key, trace) = (launch.key, launch.trace.filter(|_| seat == Seat::OWN));
+        let new = self.commit(key.workspace, key.epoch, &launch.watermark)
+            && self.awaits_launch(key, seat)
+            && !self.is_running(key, seat);
+        let Some(tables) = self.tables_of(launch.plan, seat).filter(|_| new) else { return false };
+        let (table, observation) = tables.choose(trace.is_some());
+        let table = table.clone();
         let now = self.recorder.now();
-        launch.trace.inspect(|&trace| self.recorder.note_launch(trace, key, now));
+        trace.inspect(|&trace| self.recorder.note_launch(trace, key, now));
         let claim = self.schedule.claim(launch.plan, launch.priority, now);
-        let mut run = Run::new(table.clone(), launch, claim, observation, feeds);
+        let mut run = Run::new(table.clone(), (launch, seat), claim, observation, feeds);
         run.holder = self.memory.as_mut().map(|memory| memory.holder_for(launch));
         self.background.note_launch(launch.priority, now);
         if !self.early.is_empty() {
             self.early
-                .remove(&key)
+                .remove(&(key, seat))
                 .into_iter()
                 .flatten()
                 .for_each(|early| run.receive(early, &mut self.recorder));
@@ -288,8 +310,7 @@ impl Executor {
         if table.uses_registers {
             self.registers.note_launch(launch.plan, key, table.reach);
         }
-        let launched = &mut self.standings.get_mut(&key.workspace).expect("the step is live").launched;
-        launched.insert(launched.partition_point(|&ticket| ticket < key.ticket), key.ticket);
+        self.standings.get_mut(&key.workspace).expect("the step is live").note_launch(key.ticket, seat);
         self.runs.add(run);
         true
     }
@@ -298,7 +319,8 @@ impl Executor {
     ///
     /// Rule: a transfer is matched by epoch as well as ticket. One from the past leaves nothing behind.
     pub fn deliver(&mut self, transfer: Transfer) -> Option<PlanId> {
-        if let Some(run_id) = self.runs.id_of(transfer.key) {
+        let (key, seat) = (transfer.key, transfer.edge.seat());
+        if let Some(run_id) = self.runs.id_of(key, seat) {
             let run = self.runs.get_mut(run_id).expect("every id has a run");
             let plan = run.claim.plan;
             run.receive(transfer, &mut self.recorder);
@@ -306,13 +328,20 @@ impl Executor {
             let is_full = || self.memory.as_ref().is_some_and(|memory| memory.culprit().is_some());
             self.runs.queue_if(run_id, |run| run.frame.can_advance() || is_full());
             return Some(plan);
-        } else if is_live(&self.standings, transfer.key)
-            // The slower of two twins may send after the step has ended here.
-            && self.standings[&transfer.key.workspace].launched.binary_search(&transfer.key.ticket).is_err()
-        {
-            self.early.entry(transfer.key).or_default().push(transfer);
+        } else if self.awaits_launch(key, seat) {
+            self.early.entry((key, seat)).or_default().push(transfer);
         }
         None
+    }
+
+    /// Whether the part at a seat is running a step.
+    pub fn is_running(&self, key: StepKey, seat: Seat) -> bool {
+        self.runs.id_of(key, seat).is_some()
+    }
+
+    /// Whether a step may yet be launched at a seat. One that has ended here may not, though the slower of two hosts still sends for it.
+    pub fn awaits_launch(&self, key: StepKey, seat: Seat) -> bool {
+        is_live(&self.standings, key) && !self.standings[&key.workspace].has_launched(key.ticket, seat)
     }
 
     /// Whether a step is running, or may yet be launched.
@@ -411,7 +440,7 @@ impl Executor {
     fn end(&mut self, run_id: RunId, failure: Option<Failure>) -> Event {
         let mut run = self.runs.remove(run_id);
         let shortage = failure.as_ref().and_then(|failure| self.shortage_of(run_id, &run, failure));
-        if let Some(tables) = self.tables.get_mut(&run.claim.plan).filter(|_| failure.is_none()) {
+        if let Some(tables) = self.tables_of(run.claim.plan, run.seat).filter(|_| failure.is_none()) {
             tables.learn(&run.table, run.observation);
         }
         if run.table.uses_registers {
@@ -423,18 +452,19 @@ impl Executor {
         }
         self.loops.retain(|turn| turn.run_id != run_id);
         run.fetches.sort_by_key(|(position, _)| *position);
-        match failure {
-            Some(failure) => {
-                self.background.keep_only(|other| other != run_id);
-                Event::Failed(run.key, Failure { shortage, ..failure })
-            }
+        if failure.is_some() {
+            self.background.keep_only(|other| other != run_id);
+        }
+        match failure.map(|failure| Failure { shortage, ..failure }) {
+            failure if run.seat != Seat::OWN => Event::GuestEnded(run.key, run.seat, failure),
+            Some(failure) => Event::Failed(run.key, failure),
             None => Event::Done(run.key, run.fetches.into_iter().map(|(_, fetch)| fetch).collect()),
         }
     }
 
     fn drop_stale(&mut self) {
-        self.early.retain(|&key, _| is_live(&self.standings, key));
-        self.runs.keep_only(|key| is_live(&self.standings, key));
+        self.early.retain(|&(key, _), _| is_live(&self.standings, key));
+        self.runs.keep_only(|run| is_live(&self.standings, run.key));
         let is_running = |run_id| self.runs.get(run_id).is_some();
         self.loops.retain(|turn| is_running(turn.run_id));
         self.background.keep_only(is_running);
@@ -451,14 +481,4 @@ impl Executor {
         };
         self.registers.keep_only(is_current, |plan| self.tables.contains_key(plan));
     }
-}
-
-/// The leader launches nothing in an epoch until every machine has entered it, so a later one cannot occur.
-fn is_live(standings: &BTreeMap<WorkspaceId, Standing>, key: StepKey) -> bool {
-    standings.get(&key.workspace).is_some_and(|at| {
-        at.open
-            && at.epoch == key.epoch
-            && at.floor < key.ticket
-            && at.abort.as_ref().is_none_or(|abort| !abort.has_ended(key))
-    })
 }

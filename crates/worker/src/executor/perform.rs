@@ -128,7 +128,10 @@ impl Run {
                 Ok(Outputs::new())
             }
             (&Action::Send { to, edge }, _) => {
-                events.push(Event::Send(to, Transfer { key: self.key, edge, tensors: inputs.split_off(0) }));
+                events.push(Event::Send(
+                    to,
+                    Transfer { key: self.key, edge: edge.at(self.seat), tensors: inputs.split_off(0) },
+                ));
                 Ok(Outputs::new())
             }
             (Action::Keep(_) | Action::Recall { .. } | Action::Preview { .. }, _) => {

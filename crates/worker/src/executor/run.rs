@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use stepwise_program::Seat;
 use stepwise_protocol::client::{Priority, SessionId};
 use stepwise_protocol::step::{Launch, Tenancy, Transfer};
 use stepwise_protocol::{StepKey, Ticket, TraceId, Version};
@@ -21,6 +22,7 @@ pub(super) struct Run {
     /// Whether it is waiting for a turn.
     pub(super) is_queued: bool,
     pub(super) key: StepKey,
+    pub(super) seat: Seat,
     pub(super) claim: Claim,
     pub(super) priority: Priority,
     pub(super) tenant: Tenancy,
@@ -42,7 +44,7 @@ pub(super) struct Run {
 impl Run {
     pub(super) fn new(
         table: Arc<Table>,
-        launch: &Launch,
+        (launch, seat): (&Launch, Seat),
         claim: Claim,
         observation: Observation,
         feeds: Vec<Tensor>,
@@ -55,13 +57,14 @@ impl Run {
             table,
             is_queued: false,
             key: launch.key,
+            seat,
             claim,
             priority: launch.priority,
             tenant: launch.tenant,
             reader: launch.reader,
             holder: None,
             observation,
-            trace: launch.trace,
+            trace: launch.trace.filter(|_| seat == Seat::OWN),
             versions,
             shard_versions,
             predecessors: if has_state { launch.predecessors.clone() } else { Vec::new() },
@@ -90,6 +93,7 @@ impl Run {
     pub(super) fn receive(&mut self, Transfer { edge, tensors, .. }: Transfer, recorder: &mut Recorder) {
         prefetch_all(std::slice::from_ref(self));
         self.frame.prefetch(&self.table);
+        let edge = edge.position();
         if self.table.entries.get(edge.index()).is_some_and(|entry| matches!(entry.kind, Kind::Receive))
             && self.table.outputs(edge.0).len() == tensors.len()
             && self.frame.note_arrival(edge.0)

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
+use stepwise_program::Seat;
 use stepwise_protocol::StepKey;
 
 use super::RunId;
@@ -13,14 +14,14 @@ pub(super) struct Runs {
     /// In order of id.
     all: VecDeque<(RunId, Box<Run>)>,
     ready: Vec<RunId>,
-    ids: FxHashMap<StepKey, RunId>,
+    ids: FxHashMap<(StepKey, Seat), RunId>,
     last_id: RunId,
 }
 
 impl Runs {
     pub fn add(&mut self, run: Box<Run>) {
         self.last_id += 1;
-        assert!(self.ids.insert(run.key, self.last_id).is_none(), "a step is launched once");
+        assert!(self.ids.insert((run.key, run.seat), self.last_id).is_none(), "a step is launched once");
         self.all.push_back((self.last_id, run));
         self.wake(self.last_id);
     }
@@ -28,22 +29,21 @@ impl Runs {
     pub fn remove(&mut self, id: RunId) -> Box<Run> {
         let (_, run) =
             self.position(id).and_then(|position| self.all.remove(position)).expect("it was running");
-        self.ids.remove(&run.key);
+        self.ids.remove(&(run.key, run.seat));
         if run.is_queued {
             self.ready.retain(|&other| other != id);
         }
         run
     }
 
-    pub fn keep_only(&mut self, is_kept: impl Fn(StepKey) -> bool) {
-        self.all.retain(|(_, run)| is_kept(run.key));
-        self.ids.retain(|&key, _| is_kept(key));
+    pub fn keep_only(&mut self, is_kept: impl Fn(&Run) -> bool) {
+        self.all.retain(|(_, run)| is_kept(run) || self.ids.remove(&(run.key, run.seat)).is_none());
         self.ready = self.iter().filter(|(_, run)| run.is_queued).map(|(id, _)| id).collect();
     }
 
     #[inline]
-    pub fn id_of(&self, key: StepKey) -> Option<RunId> {
-        self.ids.get(&key).copied()
+    pub fn id_of(&self, key: StepKey, seat: Seat) -> Option<RunId> {
+        self.ids.get(&(key, seat)).copied()
     }
 
     #[inline]

@@ -253,7 +253,10 @@ impl Turn<'_> {
             Kind::Send(to, edge) => {
                 let mut tensors = Vec::with_capacity(inputs.len());
                 tensors.append(inputs);
-                self.events.push(Event::Send(to, Transfer { key: self.run.key, edge, tensors }));
+                self.events.push(Event::Send(
+                    to,
+                    Transfer { key: self.run.key, edge: edge.at(self.run.seat), tensors },
+                ));
                 Started::Done(Outputs::new())
             }
             Kind::Block(ref block) => {

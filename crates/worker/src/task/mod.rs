@@ -79,6 +79,7 @@ impl From<Event> for TaskOutput {
             Event::Send(_, transfer) => FromTask::Transfer(transfer),
             Event::Done(key, _) => FromTask::Staged(key),
             Event::Failed(key, failure) => FromTask::Failed(key, failure),
+            Event::GuestEnded(key, seat, failure) => FromTask::GuestEnded(key, seat, failure),
             Event::ReadBatch(request) => return Self::ReadBatch(request),
             Event::RunStage(request) => return Self::RunStage(request),
             Event::ReadUpload(..) => unreachable!("the task itself asks for an upload's parts"),
@@ -198,7 +199,7 @@ impl Task {
         if let Some(undoing) = message.workspace().and_then(|workspace| self.undoing.get_mut(&workspace)) {
             return undoing.held.push(message);
         }
-        if !matches!(message, ToTask::Launch(_) | ToTask::Transfer(_)) {
+        if !matches!(message, ToTask::Launch(_) | ToTask::LaunchGuest(..) | ToTask::Transfer(_)) {
             self.catch_up();
         }
         match message {
@@ -232,6 +233,8 @@ impl Task {
                 }
                 self.executor.install(plan, program, variables)
             }
+            ToTask::InstallGuest(plan, seat, program) => self.executor.install_guest(plan, seat, program),
+            ToTask::LaunchGuest(seat, launch) => _ = self.executor.launch_at(seat, &launch, Vec::new()),
             ToTask::Uninstall(plan) => self.executor.uninstall(plan),
             ToTask::Launch(launch) => {
                 if self.executor.launch(&launch, Vec::new()) {

@@ -171,7 +171,7 @@ impl Memory {
     }
 
     pub fn note_program(&mut self, plan: PlanId, bytes: usize) {
-        self.programs.insert(plan, bytes);
+        *self.programs.entry(plan).or_default() += bytes;
         self.measured = 0..0;
     }
 

@@ -1,0 +1,181 @@
+//! Which hosts have sent each of a step's transfers, and whether they sent the same.
+
+use std::collections::BTreeMap;
+use std::hash::Hasher;
+
+use stepwise_program::{EdgeId, MachineId, Program};
+use stepwise_protocol::coverage::Probe;
+use stepwise_tensor::Tensor;
+use twox_hash::XxHash3_64;
+
+use super::hosts::Hosts;
+
+/// The share of a fan-in that must have come before the rest can be late.
+const QUORUM: f64 = 0.7;
+
+/// The receives of one program that other parts fill. It is empty if none of those parts has a backup.
+#[derive(Default)]
+pub(super) struct Inlets {
+    /// For each receive, the part that sends it and its fan-in, if that has any part with a backup.
+    receives: Vec<Option<(MachineId, u32)>>,
+    fan_ins: Vec<FanIn>,
+    /// The parts with backups that send to it, ascending.
+    pub parts: Vec<MachineId>,
+}
+
+/// Receives that one instruction gathers, and that should therefore come at about the same time.
+struct FanIn {
+    /// Those from parts that have backups.
+    backed: Vec<EdgeId>,
+    quorum: u32,
+}
+
+impl Inlets {
+    pub fn new(program: &Program, (own, senders): (MachineId, &[MachineId]), hosts: &Hosts) -> Self {
+        assert_eq!(senders.len(), program.receives() as usize, "each receive has a sender");
+        let is_backed = |edge: &EdgeId| !hosts.of(senders[edge.index()]).is_empty();
+        let mut fillers = vec![None; program.slots as usize];
+        let remote =
+            Vec::from_iter((0..program.receives()).map(EdgeId).filter(|it| senders[it.index()] != own));
+        if !remote.iter().any(is_backed) {
+            return Self::default();
+        }
+        for &edge in &remote {
+            program.instructions[edge.index()].outputs.iter().for_each(|it| fillers[it.index()] = Some(edge));
+        }
+        // For each receive, how many the widest of its readers gathers, and which reader that is.
+        let mut widest = Vec::from_iter((0..senders.len()).map(|edge| (0, edge)));
+        for (position, instruction) in program.instructions.iter().enumerate() {
+            let mut edges = Vec::from_iter(instruction.needs().filter_map(|slot| fillers[slot.index()]));
+            edges.sort_unstable();
+            edges.dedup();
+            edges.iter().for_each(|it| widest[it.index()] = widest[it.index()].max((edges.len(), position)));
+        }
+        let mut groups = BTreeMap::<_, Vec<EdgeId>>::new();
+        remote.iter().for_each(|&edge| groups.entry(widest[edge.index()]).or_default().push(edge));
+        let mut inlets = Self { receives: vec![None; senders.len()], ..Self::default() };
+        for group in groups.into_values().filter(|group| group.iter().any(is_backed)) {
+            let number = inlets.fan_ins.len() as u32;
+            group.iter().for_each(|it| inlets.receives[it.index()] = Some((senders[it.index()], number)));
+            let quorum = ((group.len() as f64 * QUORUM) as u32).max(1);
+            inlets.fan_ins.push(FanIn { backed: group.into_iter().filter(is_backed).collect(), quorum });
+        }
+        inlets.parts = remote.into_iter().filter(is_backed).map(|edge| senders[edge.index()]).collect();
+        inlets.parts.sort_unstable();
+        inlets.parts.dedup();
+        inlets
+    }
+
+    fn part_of(&self, edge: EdgeId) -> MachineId {
+        self.receives[edge.index()].expect("it is in a fan-in").0
+    }
+}
+
+/// What has come to one program in one step.
+pub(super) struct Arrivals {
+    receives: Box<[Arrival]>,
+    fan_ins: Box<[Gathered]>,
+    /// How many receives from parts with backups are unfilled.
+    lacking: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Arrival {
+    /// The host that was first, and the digest of what it sent.
+    first: Option<(MachineId, u64)>,
+    has_own_machine_sent: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Gathered {
+    filled: u32,
+    /// How many parts with backups have yet to send it from their own machines.
+    awaited: u32,
+}
+
+/// What an arrival means.
+#[derive(Default)]
+pub(super) struct News {
+    /// The fan-in that has just reached its quorum, and still awaits some machines.
+    pub opened: Option<u32>,
+    /// The fan-in that awaits none any more.
+    pub closed: Option<u32>,
+    /// Whether the program has just got the last of what parts with backups send it.
+    pub is_last: bool,
+    /// The part, and the host that sent other bits before.
+    pub disagrees: Option<(MachineId, MachineId)>,
+}
+
+/// A receive from a part with backups.
+#[derive(Clone, Copy)]
+pub(super) struct Status {
+    pub part: MachineId,
+    pub first: Option<MachineId>,
+    pub has_own_machine_sent: bool,
+}
+
+impl Arrivals {
+    pub fn new(inlets: &Inlets) -> Self {
+        let gathered = |fan_in: &FanIn| Gathered { filled: 0, awaited: fan_in.backed.len() as u32 };
+        Self {
+            receives: vec![Arrival::default(); inlets.receives.len()].into(),
+            fan_ins: inlets.fan_ins.iter().map(gathered).collect(),
+            lacking: inlets.fan_ins.iter().map(|fan_in| fan_in.backed.len()).sum(),
+        }
+    }
+
+    pub fn lacks_any(&self) -> bool {
+        self.lacking > 0
+    }
+
+    /// The receiver makes the digest, since the tensors are then in its cache and only the last of a fan-in is on the chain.
+    pub fn note(
+        &mut self,
+        (inlets, hosts): (&Inlets, &Hosts),
+        from: MachineId,
+        edge: EdgeId,
+        tensors: &[Tensor],
+    ) -> News {
+        let mut news = News::default();
+        let Some(&Some((part, number))) = inlets.receives.get(edge.index()) else { return news };
+        assert!(hosts.machines_of(part).any(|host| host == from), "only a part's hosts send for it");
+        let (arrival, gathered) = (&mut self.receives[edge.index()], &mut self.fan_ins[number as usize]);
+        let is_backed = !hosts.of(part).is_empty();
+        let digest = if is_backed { digest(tensors) } else { 0 };
+        if is_backed && from == part && !std::mem::replace(&mut arrival.has_own_machine_sent, true) {
+            gathered.awaited -= 1;
+            news.closed = (gathered.awaited == 0).then_some(number);
+        }
+        if let Some((first, first_digest)) = arrival.first {
+            Probe::DigestsCompared.hit();
+            news.disagrees = (digest != first_digest).then_some((part, first));
+            return news;
+        }
+        Probe::BackupCameFirst.hit_if(from != part);
+        arrival.first = Some((from, digest));
+        gathered.filled += 1;
+        let has_quorum = gathered.filled == inlets.fan_ins[number as usize].quorum;
+        news.opened = (has_quorum && gathered.awaited > 0).then_some(number);
+        self.lacking -= usize::from(is_backed);
+        news.is_last = is_backed && self.lacking == 0;
+        news
+    }
+
+    /// The receives from parts with backups, of one fan-in or of all.
+    pub fn statuses(&self, inlets: &Inlets, fan_in: Option<u32>) -> impl Iterator<Item = Status> {
+        let fan_ins = fan_in.map_or(&inlets.fan_ins[..], |at| &inlets.fan_ins[at as usize..][..1]);
+        fan_ins.iter().flat_map(|fan_in| &fan_in.backed).map(|&edge| {
+            let Arrival { first, has_own_machine_sent } = self.receives[edge.index()];
+            Status { part: inlets.part_of(edge), first: first.map(|(host, _)| host), has_own_machine_sent }
+        })
+    }
+}
+
+fn digest(tensors: &[Tensor]) -> u64 {
+    let mut hasher = rustc_hash::FxHasher::default();
+    for tensor in tensors {
+        tensor.shape().iter().for_each(|&length| hasher.write_usize(length));
+        hasher.write_u64(XxHash3_64::oneshot(tensor.bytes()));
+    }
+    hasher.finish()
+}

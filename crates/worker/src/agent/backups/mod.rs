@@ -1,0 +1,346 @@
+//! An agent's dealings with parts that have several [hosts](stepwise_program::Repeats).
+//!
+//! As a *sender*, it gives each transfer to the hosts that are running its step, and keeps it for the others until the step commits.
+//! As a *receiver*, it compares what the hosts send, and wakes a backup when most of a fan-in has come and some part is late.
+//! As a *host*, it runs the steps for which it is woken, and tells all its guest's senders so.
+//!
+//! Rule: a host that runs a step tells every sender, and each of those has either kept its transfers or seen the step end. So senders
+//! need never agree, and no receive waits for a transfer that will not come.
+
+mod arrivals;
+mod hosts;
+mod patience;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use smallvec::SmallVec;
+use stepwise_program::{MachineId, MachinePlan, Seat};
+use stepwise_protocol::control::{Disagreement, Report, Tally};
+use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::step::{Launch, Transfer};
+use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
+
+use self::arrivals::{Arrivals, Inlets, Status};
+use self::hosts::Hosts;
+pub(super) use self::hosts::is_present;
+use self::patience::{Patience, STEPS_AWAKE};
+use crate::BackupId;
+
+/// The digests of so many steps outlast them, for the slower host's transfers to be compared with.
+const STEPS_WITH_DIGESTS: usize = 64;
+
+/// What the agent is to do.
+pub(super) enum Order {
+    /// Give this host a transfer. It may be the agent's own machine.
+    Send(MachineId, Transfer),
+    /// Tell a machine that a backup runs these steps.
+    Tell(MachineId, BackupId, Vec<StepKey>),
+    /// Run a guest's step.
+    Run(Seat, Box<Launch>),
+    Report(Report),
+}
+
+/// What has come for a step before its launch.
+pub(super) enum Early {
+    Transfer(MachineId, Transfer),
+    Awake(BackupId),
+}
+
+/// An installed plan that has backups.
+struct Cover {
+    workspace: WorkspaceId,
+    hosts: Hosts,
+    /// By seat.
+    inlets: Vec<Inlets>,
+    /// Each guest, and the hosts of all the parts that send to it.
+    guests: Vec<(BackupId, BTreeSet<MachineId>)>,
+    patience: Patience,
+    tallies: BTreeMap<MachineId, Tally>,
+}
+
+/// A step of such a plan, from its launch here.
+struct Step {
+    launch: Launch,
+    launched_at: i64,
+    woken: SmallVec<[BackupId; 8]>,
+    /// What has been sent to parts with backups that are asleep.
+    kept: Vec<(MachineId, Transfer)>,
+    /// By seat.
+    arrivals: SmallVec<[Arrivals; 2]>,
+}
+
+impl Step {
+    fn is_awake(&self, id: BackupId, hosts: &Hosts) -> bool {
+        self.woken.contains(&id) || hosts.starts_awake(id, &self.launch)
+    }
+
+    /// The first of a part's backups that could run it and does not.
+    fn next_asleep(&self, part: MachineId, hosts: &Hosts) -> Option<BackupId> {
+        hosts.present(part, &self.launch).find(|&id| !self.is_awake(id, hosts))
+    }
+}
+
+fn tally_of(tallies: &mut BTreeMap<MachineId, Tally>, part: MachineId) -> &mut Tally {
+    tallies.entry(part).or_insert(Tally { part, ..Tally::default() })
+}
+
+#[derive(Default)]
+pub(super) struct Backups {
+    own: MachineId,
+    covers: BTreeMap<PlanId, Cover>,
+    /// Those that have not yet committed or been aborted.
+    steps: BTreeMap<StepKey, Step>,
+    /// The latest of the others, the oldest first.
+    past: VecDeque<(StepKey, PlanId, SmallVec<[Arrivals; 2]>)>,
+    early: BTreeMap<StepKey, Vec<Early>>,
+    /// When each fan-in that has its quorum will find the rest late.
+    deadlines: BTreeMap<(StepKey, Seat, u32), i64>,
+    orders: VecDeque<Order>,
+}
+
+impl Backups {
+    pub fn install(&mut self, own: MachineId, (workspace, id): (WorkspaceId, PlanId), plan: &MachinePlan) {
+        if plan.repeats.backups.is_empty() {
+            return;
+        }
+        let hosts = Hosts::new(&plan.repeats);
+        let mut inlets = vec![Inlets::new(&plan.agent, (own, &plan.repeats.senders), &hosts)];
+        let mut guests = Vec::new();
+        for id in hosts.on(own) {
+            let part = hosts.get(id).0.part;
+            let MachinePlan { agent, repeats, .. } = &plan.repeats.guests[&part];
+            inlets.push(Inlets::new(agent, (part, &repeats.senders), &hosts));
+            let senders = repeats.senders.iter().filter(|&&sender| sender != part);
+            let machines = senders.flat_map(|&sender| hosts.machines_of(sender));
+            guests.push((id, machines.filter(|&machine| machine != own).collect()));
+        }
+        let (patience, tallies) = Default::default();
+        self.covers.insert(id, Cover { workspace, hosts, inlets, guests, patience, tallies });
+        self.own = own;
+    }
+
+    pub fn uninstall(&mut self, plan: PlanId) {
+        if self.covers.remove(&plan).is_some() {
+            self.steps.retain(|_, step| step.launch.plan != plan);
+            self.past.retain(|(_, other, _)| *other != plan);
+            self.deadlines.retain(|(key, ..), _| self.steps.contains_key(key));
+        }
+    }
+
+    /// Whether any installed plan has backups.
+    #[inline]
+    pub fn has_plans(&self) -> bool {
+        !self.covers.is_empty()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.covers.is_empty() && self.early.is_empty()
+    }
+
+    /// The plan of a step, if that has backups and the step is live.
+    pub fn plan_of(&self, key: StepKey) -> Option<PlanId> {
+        self.steps.get(&key).map(|step| step.launch.plan)
+    }
+
+    pub fn take_order(&mut self) -> Option<Order> {
+        self.orders.pop_front()
+    }
+
+    /// Keeps something until its step is launched, which will tell what it means.
+    pub fn keep_early(&mut self, key: StepKey, early: Early) {
+        self.early.entry(key).or_default().push(early);
+    }
+
+    /// Notes a launch of any plan, and gives what has come for it already.
+    pub fn launch(&mut self, launch: &Launch, now: i64) -> Vec<Early> {
+        if let Some(Cover { hosts, inlets, guests, tallies, .. }) = self.covers.get_mut(&launch.plan) {
+            for &(id, _) in guests.iter() {
+                let (backup, seat) = hosts.get(id);
+                let tally = tally_of(tallies, backup.part);
+                tally.steps += u64::from(hosts.of(backup.part)[0] == id);
+                if hosts.starts_awake(id, launch) {
+                    tally.repeated += 1;
+                    self.orders.push_back(Order::Run(seat, launch.clone().into()));
+                }
+            }
+            let (arrivals, (woken, kept)) = (inlets.iter().map(Arrivals::new).collect(), Default::default());
+            let step = Step { launch: launch.clone(), launched_at: now, woken, kept, arrivals };
+            assert!(self.steps.insert(launch.key, step).is_none(), "a step is launched once");
+        }
+        self.early.remove(&launch.key).unwrap_or_default()
+    }
+
+    /// Sends a transfer to a part's hosts. It comes back unless its step is live and has backups.
+    pub fn send(&mut self, part: MachineId, transfer: Transfer) -> Option<Transfer> {
+        let Some(step) = self.steps.get_mut(&transfer.key) else { return Some(transfer) };
+        let hosts = &self.covers[&step.launch.plan].hosts;
+        let to =
+            |host, seat| Order::Send(host, Transfer { edge: transfer.edge.at(seat), ..transfer.clone() });
+        self.orders.extend(is_present(&step.launch, part).then(|| to(part, Seat::OWN)));
+        let awake = hosts.of(part).iter().filter(|&&id| step.is_awake(id, hosts));
+        self.orders.extend(awake.map(|&id| hosts.get(id)).map(|(backup, seat)| to(backup.host, seat)));
+        if step.next_asleep(part, hosts).is_some() {
+            step.kept.push((part, transfer));
+        }
+        None
+    }
+
+    /// Notes a transfer from one of its part's hosts.
+    pub fn note_arrival(&mut self, from: MachineId, Transfer { key, edge, tensors }: &Transfer, now: i64) {
+        let (key, seat) = (*key, edge.seat());
+        let live =
+            self.steps.get_mut(&key).map(|it| (it.launch.plan, &mut it.arrivals, Some(it.launched_at)));
+        let mut past = self.past.iter_mut().map(|(key, plan, arrivals)| (*key, (*plan, arrivals, None)));
+        let Some((plan, arrivals, launched_at)) = live.or_else(|| Some(past.rfind(|it| it.0 == key)?.1))
+        else {
+            return;
+        };
+        let Cover { hosts, inlets, patience, .. } = self.covers.get_mut(&plan).expect("its steps go with it");
+        let at = usize::from(seat.0);
+        let news = arrivals[at].note((&inlets[at], hosts), from, edge.position(), tensors);
+        if let Some((part, first)) = news.disagrees {
+            let disagreement = Disagreement { key, part, machines: [first, from] };
+            self.orders.push_back(Order::Report(Report::Disagreed(disagreement)));
+        }
+        let Some(launched_at) = launched_at else { return };
+        if news.is_last {
+            patience.note_end(launched_at, now);
+        }
+        if let Some(fan_in) = news.closed {
+            self.deadlines.remove(&(key, seat, fan_in));
+        }
+        if let Some(fan_in) = news.opened {
+            let is_before = |step: &Step| step.launch.plan == plan && step.arrivals[0].lacks_any();
+            let lead = self.steps.range(..key).filter(|(_, step)| is_before(step)).count();
+            self.deadlines.insert((key, seat, fan_in), now + patience.after_quorum(lead));
+        }
+    }
+
+    /// When [`Self::wake_for_deadlines`] is next due.
+    pub fn next_deadline(&self) -> Option<i64> {
+        self.deadlines.values().copied().min()
+    }
+
+    /// Wakes backups for the parts that the fan-ins have waited long enough for.
+    ///
+    /// A machine is late even if its backup has filled the receive, so that backup stays awake for as long as it is needed.
+    pub fn wake_for_deadlines(&mut self, now: i64) {
+        let due = Vec::from_iter(self.deadlines.extract_if(.., |_, deadline| *deadline <= now));
+        for ((key, seat, fan_in), _) in due {
+            let (step, at) = (&self.steps[&key], usize::from(seat.0));
+            let statuses =
+                step.arrivals[at].statuses(&self.covers[&step.launch.plan].inlets[at], Some(fan_in));
+            for status in Vec::from_iter(statuses.filter(|status| !status.has_own_machine_sent)) {
+                self.wake_from(key, status);
+            }
+        }
+    }
+
+    /// Wakes a backup for each part that a step lacks, if `is_late` says so of that part, and of whether the step is long overdue.
+    /// This needs no quorum, so it is what makes sure that a backup is woken.
+    pub fn wake_for_lacks(&mut self, now: i64, is_late: impl Fn(MachineId, bool) -> bool) {
+        let mut late = BTreeMap::<_, BTreeSet<StepKey>>::new();
+        for (&key, step) in &self.steps {
+            let Cover { hosts, inlets, guests, patience, .. } = &self.covers[&step.launch.plan];
+            let is_overdue = now - step.launched_at > patience.after_launch();
+            let are_running =
+                [true].into_iter().chain(guests.iter().map(|(id, _)| step.is_awake(*id, hosts)));
+            let seats =
+                step.arrivals.iter().zip(inlets).zip(are_running).filter(|(_, is_running)| *is_running);
+            let statuses = seats.flat_map(|((arrivals, inlets), _)| arrivals.statuses(inlets, None));
+            let lacking =
+                statuses.filter(|status| status.first.is_none() && is_late(status.part, is_overdue));
+            for id in lacking.filter_map(|status| step.next_asleep(status.part, hosts)) {
+                late.entry((step.launch.plan, id)).or_default().insert(key);
+            }
+        }
+        late.into_iter().for_each(|((_, id), keys)| self.wake(id, keys.into_iter().collect(), true));
+    }
+
+    /// Wakes a backup for the step in which its part is late, and for the next few, since a machine that is late tends to stay so.
+    fn wake_from(&mut self, key: StepKey, Status { part, first, .. }: Status) {
+        let step = &self.steps[&key];
+        let hosts = &self.covers[&step.launch.plan].hosts;
+        let asleep = step.next_asleep(part, hosts).filter(|_| first.is_none());
+        let Some(id) = asleep.or_else(|| hosts.present(part, &step.launch).next()) else { return };
+        let coming = self.steps.range(key..).filter(|(_, other)| other.launch.plan == step.launch.plan);
+        let is_asleep =
+            |step: &Step| is_present(&step.launch, hosts.get(id).0.host) && !step.is_awake(id, hosts);
+        // It is woken for several steps at a time, since it must tell all its senders.
+        if coming.clone().take(STEPS_AWAKE.div_ceil(2)).any(|(_, step)| is_asleep(step)) {
+            let keys = coming.take(STEPS_AWAKE).filter(|(_, step)| is_asleep(step)).map(|(key, _)| *key);
+            self.wake(id, keys.collect(), true);
+        }
+    }
+
+    /// Hears that a backup runs some steps, all of which have been launched here.
+    pub fn note_awake(&mut self, id: BackupId, keys: Vec<StepKey>) {
+        self.wake(id, keys, false);
+    }
+
+    fn wake(&mut self, id: BackupId, mut keys: Vec<StepKey>, is_own_finding: bool) {
+        let (mut audience, first_order) = (BTreeSet::new(), self.orders.len());
+        keys.retain(|key| {
+            let Some(step) = self.steps.get_mut(key) else { return false };
+            let Cover { hosts, guests, tallies, .. } =
+                self.covers.get_mut(&step.launch.plan).expect("its steps go with it");
+            if step.is_awake(id, hosts) {
+                return false;
+            }
+            step.woken.push(id);
+            let (backup, seat) = hosts.get(id);
+            if backup.host == self.own {
+                Probe::BackupWoken.hit();
+                tally_of(tallies, backup.part).repeated += 1;
+                self.orders.push_back(Order::Run(seat, step.launch.clone().into()));
+                let (_, senders) = &guests[usize::from(seat.0) - 1];
+                audience.extend(senders.iter().filter(|&&sender| is_present(&step.launch, sender)));
+            } else if is_own_finding {
+                audience.insert(backup.host);
+            }
+            for (_, kept) in step.kept.iter().filter(|(part, _)| *part == backup.part) {
+                let transfer = Transfer { edge: kept.edge.at(seat), ..kept.clone() };
+                self.orders.push_back(Order::Send(backup.host, transfer));
+            }
+            true
+        });
+        for machine in audience {
+            self.orders.insert(first_order, Order::Tell(machine, id, keys.clone()));
+        }
+    }
+
+    /// Forgets all but the digests of the steps that have ended.
+    pub fn keep_only(&mut self, is_live: impl Fn(StepKey) -> bool) {
+        self.early.retain(|&key, _| is_live(key));
+        self.deadlines.retain(|&(key, ..), _| is_live(key));
+        for (key, Step { launch, woken, arrivals, .. }) in self.steps.extract_if(.., |&key, _| !is_live(key))
+        {
+            let Cover { hosts, inlets, patience, tallies, .. } =
+                self.covers.get_mut(&launch.plan).expect("its steps go with it");
+            if !inlets[0].parts.is_empty() && !arrivals[0].lacks_any() {
+                let is_sender = |id: &&BackupId| inlets[0].parts.contains(&hosts.get(**id).0.part);
+                patience.note_repeated(
+                    woken.iter().filter(is_sender).count() as f64 / inlets[0].parts.len() as f64,
+                );
+                let replaced = arrivals[0].statuses(&inlets[0], None).filter(|it| it.first != Some(it.part));
+                let replaced = BTreeSet::from_iter(replaced.map(|status| status.part));
+                for &part in &inlets[0].parts {
+                    let tally = tally_of(tallies, part);
+                    tally.transfers += 1;
+                    tally.from_backups += u64::from(replaced.contains(&part));
+                }
+            }
+            self.past.push_back((key, launch.plan, arrivals));
+        }
+        self.past.drain(..self.past.len().saturating_sub(STEPS_WITH_DIGESTS));
+    }
+
+    /// What it has counted since the last call.
+    pub fn take_tallies(&mut self) -> impl Iterator<Item = Report> {
+        let counted = self.covers.values_mut().filter(|cover| !cover.tallies.is_empty());
+        counted
+            .map(|it| Report::Tallies(it.workspace, std::mem::take(&mut it.tallies).into_values().collect()))
+    }
+}
