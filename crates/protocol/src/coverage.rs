@@ -137,6 +137,15 @@ pub enum Probe {
     WriteUndoneInSlices,
     /// A shard stopped part of the way through folding a write.
     WriteFoldedInSlices,
+    // Backups.
+    /// A running step went on without a machine that a fault had struck.
+    AttemptOutlastedFault,
+    /// So did an installed plan.
+    PlanOutlastedFault,
+    /// A launch left out a machine that was away, or had yet to catch up.
+    LaunchLeftMachineOut,
+    /// A part failed for its machine's own reasons, and was left to another machine.
+    BackupOutlastedFailure,
     // Plans.
     /// A task was given a program that merges the ids of several sources, which is usually an agent's work.
     TaskMergesIds,

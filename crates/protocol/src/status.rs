@@ -126,4 +126,22 @@ pub struct WorkspaceStatus {
     pub damaged_parts: u32,
     /// Whether the checkpoint that a rollback would go back to needs one of them. The next save ends that.
     pub is_checkpoint_damaged: bool,
+    /// The machines whose work has had a backup in this leader's term.
+    #[serde(default)]
+    pub backups: Vec<BackupStatus>,
+}
+
+/// How much of one machine's work its backups have done.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// The machine's name.
+    pub machine: String,
+    /// The steps in which it had a backup.
+    pub steps: u64,
+    /// Those that a backup began to run.
+    pub repeated: u64,
+    /// Its results that other machines have taken in.
+    pub transfers: u64,
+    /// Those of them that came from a backup first.
+    pub from_backups: u64,
 }

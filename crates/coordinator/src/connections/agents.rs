@@ -61,7 +61,6 @@ impl Coordinator {
                 }
             }
             Report::UnfinishedCopies(copies) => self.note_unfinished_copies(machine, copies),
-            Report::BackupFailed(..) | Report::Disagreed(_) | Report::Tallies(..) => {}
             Report::AwaitsReadiness => self.cx.members.machines[machine.index()].awaits_readiness = true,
             Report::Heartbeat(health) => self.heartbeat(machine, health),
             Report::Relayed(heartbeats) => self.relayed(machine, heartbeats),
@@ -108,13 +107,24 @@ impl Coordinator {
                 }
             }
             Report::Staged(key, fetches) => {
-                self.visit(key.workspace, |workspace, _| workspace.note_outcome(key, Ok(fetches)));
+                self.visit(key.workspace, |workspace, _| workspace.note_staged(key, fetches));
             }
             Report::Parcel(purpose, id, items) => self.parcel_made((machine, connection), purpose, id, items),
             Report::Filled(id) => self.dirty.extend(self.cx.parcels.note_filled(id)),
             Report::Forwarded(answer) => self.cx.forward_answer(answer),
             Report::Failed(key, failure) => {
-                self.visit(key.workspace, |workspace, _| workspace.note_outcome(key, Err(failure)));
+                self.visit(key.workspace, |workspace, _| {
+                    workspace.note_failure(key, machine, machine, failure)
+                });
+            }
+            Report::BackupFailed(key, part, failure) => {
+                self.visit(key.workspace, |workspace, _| workspace.note_failure(key, part, machine, failure));
+            }
+            Report::Disagreed(it) => {
+                self.visit(it.key.workspace, |workspace, cx| workspace.note_disagreement(cx, it))
+            }
+            Report::Tallies(id, tallies) => {
+                self.visit(id, |workspace, cx| workspace.note_tallies(cx, &tallies))
             }
             Report::Timeline(id, trace, timeline) => {
                 self.visit(id, |workspace, cx| workspace.note_timeline(cx, trace, machine, timeline));

@@ -118,6 +118,7 @@ impl Coordinator {
                 is_checkpoint_damaged: metadata
                     .base()
                     .is_some_and(|base| state.saving.damage_in(base).is_some()),
+                backups: self.workspaces[id].monitor().backups(),
                 missing_copies: self.workspaces[id]
                     .shards()
                     .missing_copies(&self.cx, self.workspaces[id].steps().is_epoch_broken()),

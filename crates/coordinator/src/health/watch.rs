@@ -10,7 +10,7 @@ use stepwise_protocol::coverage::Probe;
 use super::link_test::{LinkTest, PADDING_BYTES, RETEST_AFTER};
 use super::stragglers::{Finding, Symptom, outliers};
 use super::{FLAPS, Health, PATIENCE, PATIENCE_IN_CONGESTION};
-use crate::cluster::faults::Suspect;
+use crate::cluster::faults::{Fault, Suspect};
 use crate::cluster::members::SilentTask;
 use crate::context::Context;
 
@@ -80,6 +80,12 @@ impl Context {
         self.review_stragglers(&works);
         self.health.speeds.forget_old(self.now);
         self.health.measures = self.measure_machines();
+    }
+
+    /// All that is silent, each as the fault that it would be if it lasted.
+    pub fn silences(&self) -> impl Iterator<Item = Fault> {
+        let links = self.health.silent_links.iter().map(|&((one, other), _)| Fault::Cut(one, other));
+        self.health.silent.iter().map(|&(suspect, _)| Fault::Suspected(suspect)).chain(links)
     }
 
     /// Since when one of the machines and tasks that `is_needed` has been silent, if one is, and what to tell a client of it.

@@ -5,9 +5,13 @@ mod slow_steps;
 mod traces;
 mod vitals;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_graph::{GraphError, Step};
+use stepwise_program::MachineId;
+use stepwise_protocol::client::BackupStatus;
+use stepwise_protocol::control::Tally;
 use stepwise_protocol::watch::SlowStep;
 use stepwise_protocol::{ChangeCount, WorkspaceId};
 use stepwise_tensor::Tensor;
@@ -27,11 +31,13 @@ pub struct Monitor {
     meter: Meter,
     slow_steps: SlowSteps,
     tracing: Option<Tracing>,
+    backups: BTreeMap<MachineId, BackupStatus>,
 }
 
 impl Monitor {
     pub fn new(id: WorkspaceId) -> Self {
-        Self { id, meter: Meter::default(), slow_steps: SlowSteps::default(), tracing: None }
+        let (meter, slow_steps, tracing, backups) = Default::default();
+        Self { id, meter, slow_steps, tracing, backups }
     }
 
     pub fn tick(&mut self, cx: &Context, has_pending_steps: bool) {
@@ -62,6 +68,23 @@ impl Monitor {
         self.meter.outcomes.note_commit(cx.now, key, step, fetch);
         self.meter.note_commit(times.arrived, cx.now);
         self.slow_steps.note_recorded(cx.out.position(), cx.state(self.id).change_count, times);
+    }
+
+    /// Adds up what an agent has seen of the parts that have backups.
+    pub fn note_tallies(&mut self, cx: &Context, tallies: &[Tally]) {
+        for tally in tallies {
+            let Some(entry) = cx.ledger.machines.get(tally.part.index()) else { continue };
+            let named = || BackupStatus { machine: entry.name.clone(), ..BackupStatus::default() };
+            let sums = self.backups.entry(tally.part).or_insert_with(named);
+            sums.steps += tally.steps;
+            sums.repeated += tally.repeated;
+            sums.transfers += tally.transfers;
+            sums.from_backups += tally.from_backups;
+        }
+    }
+
+    pub fn backups(&self) -> Vec<BackupStatus> {
+        self.backups.values().cloned().collect()
     }
 
     pub fn note_failure(&mut self, error: &GraphError) {

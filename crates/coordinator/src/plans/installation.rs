@@ -7,10 +7,14 @@ use std::time::Duration;
 use stepwise_planner::Patch;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::{InstalledPart, PlanStamp};
+use stepwise_protocol::coverage::Probe;
 
+use super::redundancy::Gaps;
 use super::route::Route;
+use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::io::ConnectionId;
+use crate::shards::Shards;
 
 /// How long a spoilt plan is kept installed. If no step wants its successor by then, there is no hurry.
 pub(super) const BASE_KEPT_FOR: Duration = Duration::from_secs(4);
@@ -25,6 +29,46 @@ pub(super) struct Installation {
     pub unanswered: BTreeSet<MachineId>,
     /// Whether its machines and shards are known to be ready in this epoch.
     pub ready: bool,
+    /// The machines that a fault may have cost their parts. It does without them for good.
+    pub left_out: Gaps,
+    /// While it is ready, those and the others that cannot take a launch yet.
+    pub absent: Gaps,
+}
+
+impl Installation {
+    /// Rule: no step counts on a machine that lacks the plan, the epoch or an abort, since that one may drop its launch.
+    pub fn is_missing(&self, shards: &Shards, machine: MachineId) -> bool {
+        self.left_out.has(machine) || self.unanswered.contains(&machine) || !shards.has_entered(machine)
+    }
+
+    /// Makes it ready if each part has a machine that is, and says whether it has. Its shards must be.
+    pub fn call_roll(&mut self, shards: &Shards) -> bool {
+        self.absent = Gaps::default().with(self.route.machines().filter(|&it| self.is_missing(shards, it)));
+        self.ready = self.route.redundancy.spans(&self.absent);
+        self.ready
+    }
+
+    /// Has launches go to the absent machines that have caught up.
+    pub fn admit_latecomers(&mut self, shards: &Shards) {
+        let absent = std::mem::take(&mut self.absent.machines);
+        self.absent.machines = absent.into_iter().filter(|&it| self.is_missing(shards, it)).collect();
+    }
+
+    /// Does without whichever machine a fault has struck. False if some part then has none.
+    pub fn outlast(&mut self, fault: Fault) -> bool {
+        // A link that has broken is made again, and only what was on its way is lost.
+        let casualty =
+            self.route.casualty(fault, &self.left_out).filter(|_| !matches!(fault, Fault::LinkBroke(..)));
+        let Some(machine) = casualty else { return true };
+        self.left_out.machines.insert(machine);
+        self.absent.machines.insert(machine);
+        self.ready &= self.route.redundancy.spans(&self.absent);
+        Probe::PlanOutlastedFault.hit_if(self.route.redundancy.spans(&self.left_out))
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.left_out.machines.is_empty()
+    }
 }
 
 /// Parts of a plan that the machines still have.

@@ -13,6 +13,7 @@ use stepwise_protocol::{PlanId, WorkspaceId};
 
 use super::Plans;
 use super::compiled::Compiled;
+use super::redundancy::{Redundancy, Gaps};
 use super::footprint::Footprint;
 use super::installation::{Base, Installation};
 use super::layout::Layout;
@@ -66,7 +67,7 @@ pub(super) struct PlanEntry {
     pub(super) may_spill: bool,
     pub(super) installation: Option<Installation>,
     /// The plan before that one, on which steps are launched until it is ready. It is among the retired ones.
-    pub(super) outgoing: Option<Arc<Route>>,
+    pub(super) outgoing: Option<Installation>,
     /// What the machines already have, from which they can make their parts of its next installation.
     pub(super) base: Option<Base>,
     pub(super) blocker: Option<Blocker>,
@@ -171,6 +172,7 @@ impl PlanEntry {
             writes: writes.into_iter().collect(),
             most_in_flight: layout.plan.model.most_in_flight(),
             looks_ahead: layout.plan.model.looks_ahead(),
+            redundancy: Redundancy::of(&layout.plan),
             machines: layout.plan.machines.keys().copied().collect(),
             tasks: layout.tasks().collect(),
         };
@@ -197,6 +199,8 @@ impl PlanEntry {
             is_stamped: stamp.is_some(),
             unanswered,
             ready: false,
+            left_out: Gaps::default(),
+            absent: Gaps::default(),
         })
     }
 }
@@ -257,8 +261,11 @@ impl Plans {
     /// Retires a plan that still works. Steps are launched on it until the next is ready, so the change costs them no pause.
     pub(super) fn phase_out(&mut self, fingerprint: Fingerprint) {
         let entry = self.entry(fingerprint);
-        let outgoing = entry.route().filter(|_| entry.is_ready()).cloned().or(entry.outgoing.take());
+        let ready = entry.installation.take_if(|installation| installation.ready);
+        let route = ready.as_ref().map(|installation| installation.route.clone());
+        let outgoing = ready.or(entry.outgoing.take());
         self.retire(fingerprint);
+        self.retired.extend(route);
         self.entry(fingerprint).outgoing = outgoing;
     }
 
@@ -276,22 +283,25 @@ impl Plans {
         installations.for_each(|installation| installation.ready = false);
     }
 
-    /// Retires the installations that a fault has spoilt. Their layouts may do again once it is over.
+    /// Retires the installations that a fault has spoilt. Their layouts may do again once it is over. One whose backups make up for the
+    /// fault runs on, until a new plan has been made and installed.
     pub fn note_fault(&mut self, cx: &mut Context, fault: Fault) {
         self.first_values.interrupt(cx, fault);
-        self.abandon_outgoing();
         for entry in self.entries.values_mut() {
-            let (Some(layout), Some(route)) = (&entry.layout, entry.route()) else { continue };
-            let is_spoilt = match fault {
-                Fault::MachineLost(machine) => route.has(machine),
-                Fault::Suspected(suspect) => route.depends_on(suspect),
-                Fault::TaskCrashed(task) | Fault::TaskStopped(task) => route.uses(task),
-                Fault::Cut(one, other) => {
-                    layout.plan.machines.get(&one).is_some_and(|p| p.peers.contains(&other))
-                }
-                Fault::LinkBroke(..) => false,
+            let abandoned = entry.outgoing.take_if(|outgoing| !(outgoing.outlast(fault) && outgoing.ready));
+            Probe::OutgoingPlanAbandoned.hit_if(abandoned.is_some());
+            let (Some(layout), Some(installation)) = (&mut entry.layout, &mut entry.installation) else {
+                continue;
             };
-            if is_spoilt {
+            let are_peers =
+                |one, other| layout.plan.machines.get(one).is_some_and(|it| it.peers.contains(other));
+            if matches!(&fault, Fault::Cut(one, other) if !are_peers(one, other)) {
+                continue;
+            }
+            let gaps = installation.left_out.machines.len();
+            if installation.outlast(fault) {
+                layout.is_provisional |= installation.left_out.machines.len() > gaps;
+            } else {
                 self.retired.extend(entry.spoil(cx.now));
             }
         }
@@ -338,7 +348,8 @@ impl Plans {
     }
 
     pub fn note_installed(&mut self, machine: MachineId, plan: PlanId) {
-        let mut installations = self.entries.values_mut().filter_map(|entry| entry.installation.as_mut());
+        let mut installations =
+            self.entries.values_mut().flat_map(|it| it.installation.iter_mut().chain(&mut it.outgoing));
         if let Some(installation) = installations.find(|installation| installation.route.plan == plan) {
             installation.unanswered.remove(&machine);
         }

@@ -2,7 +2,7 @@
 //!
 //! `compiles` answers the client, and keeps its step as `compiled`. `planning` has `jobs` find it a `layout` or a `refusal`, and `new_variables` creates its variables
 //! once their `first_values` are in the store. Some are only `provisional`. `installs` hands the plan to the machines, which gives it a `route`,
-//! and `readiness` says when it can be launched. `patching` hands a lost machine's part of it to another, and
+//! and `readiness` says when it can be launched. Its `redundancy` says which machines it can do without. `patching` hands a lost machine's part of it to another, and
 //! `inheritance` goes on with the last leader's. `pace` measures it
 //! as it runs, and a `stopwatch` its machines. `recasts` keeps it on the best of those. `tuning` replaces it if it was wrong,
 //! as `shortfalls` does if it runs out of memory. `variants` gives a sparse
@@ -27,6 +27,7 @@ mod planning;
 mod provisional;
 mod readiness;
 mod recasts;
+mod redundancy;
 mod refusal;
 mod route;
 mod shortfalls;
@@ -45,9 +46,11 @@ use stepwise_protocol::{PlanId, WorkspaceId};
 
 pub use self::compiled::Compiled;
 use self::compiles::{Compiling, SessionSteps};
+pub use self::redundancy::Gaps;
 pub use self::feeds::Feeds;
 use self::first_values::FirstValues;
 pub use self::first_values::{UploadRequest, beginning_of, checkpoint_contents};
+use self::installation::Installation;
 use self::installs::PlanEntry;
 pub use self::oversize::Oversize;
 pub use self::planning::Adopted;
@@ -90,6 +93,8 @@ pub struct Plans {
 #[derive(Clone, Copy, Debug)]
 pub struct InstalledPlan<'a> {
     pub route: &'a Route,
+    /// The machines that it has been doing without since a fault.
+    pub left_out: &'a Gaps,
     /// Whether its steps can be launched.
     pub is_ready: bool,
     /// The time that each of its steps has taken lately, once that has been measured.
@@ -130,15 +135,23 @@ impl Plans {
         self.entries.get(&step).and_then(PlanEntry::route).is_some_and(|route| route.plan == plan)
     }
 
-    /// The route of a step's plan, if that is installed or being installed.
-    pub fn route_of(&self, step: Fingerprint) -> Option<&Route> {
-        self.entries.get(&step)?.route().map(|route| &**route)
+    /// Since when a step's plan has needed a machine or a task that is silent, if it does, and which.
+    pub fn silence_of(&self, cx: &Context, step: Fingerprint) -> Option<(Duration, String)> {
+        let Installation { route, left_out, .. } = self.entries.get(&step)?.installation.as_ref()?;
+        route.silent_machine(cx, left_out)
+    }
+
+    /// The machines that a launch of this plan, which has just been prepared, must leave out.
+    pub fn absentees(&self, step: Fingerprint, plan: PlanId) -> &Gaps {
+        let PlanEntry { installation, outgoing, .. } = &self.entries[&step];
+        &installation.iter().chain(outgoing).find(|it| it.route.plan == plan).expect("it was prepared").absent
     }
 
     pub fn installed(&self) -> impl Iterator<Item = InstalledPlan<'_>> {
         self.entries.values().filter_map(|entry| {
             Some(InstalledPlan {
                 route: entry.route()?,
+                left_out: &entry.installation.as_ref()?.left_out,
                 is_ready: entry.is_ready(),
                 step_seconds: entry.tuning.pace.seconds,
                 expected_seconds: entry.tuning.expected_seconds(),

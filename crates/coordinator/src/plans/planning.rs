@@ -17,6 +17,7 @@ use stepwise_protocol::{Generation, ShardId};
 
 use super::Plans;
 use super::compiled::Compiled;
+use super::installation::Installation;
 use super::installs::PlanEntry;
 use super::layout::{Binding, Layout};
 use super::recasts::{News, explain_shares};
@@ -304,7 +305,8 @@ impl Plans {
         let entry = self.entry(fingerprint);
         let is_same =
             |old: &Layout| old.plan.root == layout.plan.root && old.plan.machines == layout.plan.machines;
-        let is_same = entry.layout.as_ref().is_some_and(is_same);
+        let is_whole = entry.installation.as_ref().is_none_or(Installation::is_whole);
+        let is_same = is_whole && entry.layout.as_ref().is_some_and(is_same);
         let moves_replicas = |old: &Layout| old.plan.precedent.spreads != layout.plan.precedent.spreads;
         if entry.layout.as_ref().is_some_and(moves_replicas) && entry.compiled.reads_a_bucket() {
             entry.tuning.recasts.note_windows_lost(cx.now);

@@ -29,8 +29,10 @@ impl Plans {
         let outcome = self.prepare_newest(cx, shards, budget, fingerprint);
         let entry = self.entry(fingerprint);
         entry.outgoing.take_if(|_| !matches!(outcome, Err(Wait::Busy)));
-        Probe::OutgoingPlanOffered.hit_if(entry.outgoing.is_some());
-        entry.outgoing.clone().map_or(outcome, Ok)
+        let Some(outgoing) = &mut entry.outgoing else { return outcome };
+        Probe::OutgoingPlanOffered.hit();
+        outgoing.admit_latecomers(shards);
+        Ok(outgoing.route.clone())
     }
 
     /// Installs the plans that are to replace others, even if no step is waiting to be launched.
@@ -49,8 +51,9 @@ impl Plans {
         fingerprint: Fingerprint,
     ) -> Result<Arc<Route>, Wait> {
         let entry = self.entry(fingerprint);
-        if let Some(Installation { route, ready: true, .. }) = &entry.installation {
-            let route = route.clone();
+        if let Some(installation @ Installation { ready: true, .. }) = &mut entry.installation {
+            installation.admit_latecomers(shards);
+            let route = installation.route.clone();
             self.improve(cx, shards, budget, fingerprint);
             return Ok(route);
         }
@@ -94,7 +97,7 @@ impl Plans {
                 installation
             }
         };
-        let (route, is_installed) = (installation.route.clone(), installation.unanswered.is_empty());
+        let route = installation.route.clone();
         if cx.installs.insert(route.plan, self.id).is_none() {
             let layout = self.entries[&fingerprint].layout.as_ref().expect("it has just been installed");
             layout.note_room(cx, self.id, fingerprint);
@@ -109,11 +112,8 @@ impl Plans {
                 .iter()
                 .map(|id| shards.check_variable(cx, *id, route.subsets.get(id), route.writes_to(id))),
         )?;
-        if !is_installed || !route.machines.iter().all(|&machine| shards.has_entered(machine)) {
-            return Err(Wait::Busy);
-        }
-        self.entry(fingerprint).installation.as_mut().expect("it was just installed").ready = true;
-        Ok(route)
+        let installation = self.entry(fingerprint).installation.as_mut().expect("it was just installed");
+        if installation.call_roll(shards) { Ok(route) } else { Err(Wait::Busy) }
     }
 
     /// Machines answer roughly in the order in which they were asked.
@@ -127,11 +127,15 @@ impl Plans {
         let entry = &self.entries[&fingerprint];
         match (awaited, &entry.installation) {
             (Awaited::Planner, None) => !self.can_plan(cx, shards),
-            (Awaited::Machine(machine), Some(Installation { route, unanswered, .. })) => {
+            (Awaited::Machine(machine), Some(Installation { route, unanswered, left_out, .. })) => {
                 let live_copies = cx.live_copies(self.id);
                 let mut needed = live_copies.on(machine).filter(|(_, shard)| route.uses_shard(*shard));
-                unanswered.contains(&machine)
-                    || shards.was_told(machine) && !shards.has_entered(machine)
+                let is_missing = |machine| {
+                    unanswered.contains(&machine)
+                        || left_out.has(machine)
+                        || shards.was_told(machine) && !shards.has_entered(machine)
+                };
+                route.redundancy.waits_for(machine, is_missing)
                     || needed.any(|(task, shard)| shards.is_coming(shard, task))
             }
             _ => false,

@@ -9,7 +9,8 @@ use stepwise_program::{MachineId, Place, TaskId};
 use stepwise_protocol::control::Command;
 use stepwise_protocol::{PlanId, ShardId, VariableId, WorkspaceId};
 
-use crate::cluster::faults::Suspect;
+use super::redundancy::{Redundancy, Gaps};
+use crate::cluster::faults::{Fault, Suspect};
 use crate::context::Context;
 use crate::sharing::precedence::Footprint;
 
@@ -30,6 +31,7 @@ pub struct Route {
     pub most_in_flight: u32,
     /// Whether its steps use the ids of later ones.
     pub looks_ahead: bool,
+    pub redundancy: Redundancy,
     /// Both ascend.
     pub(super) machines: Vec<MachineId>,
     pub(super) tasks: Vec<TaskId>,
@@ -59,10 +61,40 @@ impl Route {
         }
     }
 
-    /// Since when one of its machines, tasks or links has been silent, if any is, and which.
-    pub fn silence(&self, cx: &Context) -> Option<(Duration, String)> {
-        let link = cx.silent_link_among(|machine| self.has(machine));
-        cx.silence_among(|suspect| self.depends_on(suspect)).into_iter().chain(link).min()
+    /// The machine that a fault takes from a step which has these gaps already, if it takes any. It is enough to do without one end of a link.
+    pub fn casualty(&self, fault: Fault, gaps: &Gaps) -> Option<MachineId> {
+        let counts_on = |machine| self.has(machine) && !gaps.has(machine);
+        match fault {
+            Fault::MachineLost(machine) => Some(machine),
+            Fault::Suspected(suspect) => self.depends_on(suspect).then_some(suspect.machine()),
+            Fault::TaskCrashed(task) | Fault::TaskStopped(task) => self.uses(task).then_some(task.machine),
+            Fault::LinkBroke(reporter, peer) | Fault::Cut(reporter, peer) => (counts_on(reporter)
+                && counts_on(peer))
+            .then_some(if self.redundancy.excuses(peer) { peer } else { reporter }),
+        }
+        .filter(|&machine| counts_on(machine))
+    }
+
+    /// Since when a machine, a task or a link has been silent that a step with these gaps cannot do without, if any is, and which.
+    pub fn silence(&self, cx: &Context, gaps: &Gaps) -> Option<(Duration, String)> {
+        let link = cx.silent_link_among(self.needs(cx, gaps));
+        self.silent_machine(cx, gaps).into_iter().chain(link).min()
+    }
+
+    /// The same, apart from links.
+    pub(super) fn silent_machine(&self, cx: &Context, gaps: &Gaps) -> Option<(Duration, String)> {
+        let needs = self.needs(cx, gaps);
+        cx.silence_among(|suspect| self.depends_on(suspect) && needs(suspect.machine()))
+    }
+
+    /// Rule: a part whose machines are all silent is a stall.
+    fn needs(&self, cx: &Context, gaps: &Gaps) -> impl Fn(MachineId) -> bool {
+        let mut silent = gaps.clone();
+        for fault in cx.silences() {
+            silent.machines.extend(self.casualty(fault, &silent).filter(|&it| self.redundancy.excuses(it)));
+        }
+        let is_spanned = self.redundancy.spans(&silent);
+        move |machine| self.has(machine) && !if is_spanned { &silent } else { gaps }.has(machine)
     }
 
     pub fn writes_to(&self, variable: &VariableId) -> bool {

@@ -49,11 +49,13 @@ impl Steps {
         let cancel = cx.state(self.id).sessions.cancel_of(step.key.hashed());
         let may_precede_cancel = was_sent_before && cancel.is_some_and(|(by, _)| by != session);
         let losses = self.check_losses(cx, session);
+        let stop = self.check_not_stopped(session);
         let answer = match (self.first_outcome(cx, &step), losses) {
             (Some(outcome), Ok(())) => outcome,
             (Some(outcome), _) if is_resent && self.committed_before_loss(cx, session, &step) => outcome,
             // Whether this call is the one that committed went with the log. Its retry hears of the loss.
             (Some(_), _) if may_have_run => Err(Error::OutcomeUnknown(step.request.key.to_string())),
+            (None, _) if let Err(error) = stop => self.answer_rejected(cx, &step, error),
             (_, Err(lost)) => Err(lost),
             _ if is_doomed => self.answer_rejected(cx, &step, Error::Unavailable(STREAK_IS_BROKEN.into())),
             _ if cancel.is_some_and(|(by, at)| by == session && caller.call < at) => {

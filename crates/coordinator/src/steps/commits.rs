@@ -61,13 +61,17 @@ impl Steps {
         self.order.undurable() > 0
     }
 
-    /// Notes that an attempt is staged everywhere, or has failed.
-    pub fn note_outcome(&mut self, key: StepKey, outcome: Result<Vec<Tensor>, Failure>) {
-        // Rule: a transfer is matched by epoch as well as ticket. So is a report.
-        let mut attempts = self.order.slots.iter_mut().filter_map(|slot| slot.attempt.as_mut());
-        if let Some(attempt) = attempts.find(|attempt| attempt.key == key) {
-            attempt.outcome.get_or_insert(outcome);
+    /// Notes that an attempt is staged everywhere.
+    pub fn note_staged(&mut self, key: StepKey, fetches: Vec<Tensor>) {
+        if let Some(attempt) = self.attempt_mut(key) {
+            attempt.outcome.get_or_insert(Ok(fetches));
         }
+    }
+
+    /// Rule: a transfer is matched by epoch as well as ticket. So is a report.
+    pub(super) fn attempt_mut(&mut self, key: StepKey) -> Option<&mut Attempt> {
+        let mut attempts = self.order.slots.iter_mut().filter_map(|slot| slot.attempt.as_mut());
+        attempts.find(|attempt| attempt.key == key)
     }
 
     /// The first slot that can be settled. `can_perform` says whether the rest of the workspace is ready for a barrier.
@@ -220,6 +224,9 @@ impl Steps {
         let number = reserved_number.unwrap_or(cx.metadata(self.id).committed);
         self.keys.commit(cx.state(self.id), (step.key, request_key.len()), number);
         self.crashes.forget(step.key);
+        if !attempt.route.redundancy.is_empty() {
+            self.disagreements.note_commit(attempt.key, number);
+        }
         self.committed_at = cx.now;
         self.committed_steps += 1;
         let writer = (!attempt.route.writes.is_empty()).then_some(attempt.route.plan);

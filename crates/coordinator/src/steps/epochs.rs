@@ -1,7 +1,6 @@
 //! What a fault and the end of an epoch do to the steps: all that has not committed goes back to its queue.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
@@ -13,7 +12,6 @@ use super::requests::{PendingRequest, RequestKind};
 use crate::cluster::faults::Fault;
 use crate::context::Context;
 use crate::outbox::Caller;
-use crate::plans::Route;
 use crate::wait::Patience;
 
 impl Steps {
@@ -22,17 +20,14 @@ impl Steps {
         matches!(fault, Fault::TaskCrashed(task) if self.order.attempts().any(|attempt| attempt.route.uses(task)))
     }
 
-    /// Breaks the epoch if the fault touches a running step. `is_shared` says whether it hit several workspaces.
+    /// Breaks the epoch if a running step cannot finish after the fault. `is_shared` says whether it hit several workspaces.
     pub fn note_fault(&mut self, fault: Fault, is_shared: bool) {
-        self.is_epoch_broken |= self.order.attempts().any(|Attempt { route, .. }| match fault {
-            Fault::MachineLost(machine) => route.has(machine),
-            Fault::Suspected(suspect) => route.depends_on(suspect),
-            Fault::TaskCrashed(task) | Fault::TaskStopped(task) => route.uses(task),
-            Fault::LinkBroke(one, other) | Fault::Cut(one, other) => route.has(one) && route.has(other),
-        });
+        self.is_epoch_broken |= !self.order.attempts().all(|attempt| attempt.outlasts(fault));
         if let Fault::TaskCrashed(task) = fault {
-            self.crashes.note_crash(task, self.is_hit_by(fault), is_shared);
+            self.crashes.note_crash(task, self.is_epoch_broken && self.is_hit_by(fault), is_shared);
         }
+        let attempts = self.order.slots.iter_mut().filter_map(|slot| slot.attempt.as_mut());
+        attempts.for_each(|attempt| attempt.note_fault(fault));
     }
 
     /// Whether there are attempts in the order, and none of them needs a machine. A variable's first write needs all of its shards.
@@ -41,8 +36,9 @@ impl Steps {
             let entry = cx.metadata(self.id).catalog.get(id).filter(|entry| entry.is_pristine());
             entry.is_some_and(|entry| entry.holdings().any(|(_, task)| task.machine == machine))
         };
-        let needs_it = |Attempt { route, .. }: &Attempt| {
-            route.has(machine) || route.writes.iter().any(is_first_write_there)
+        let needs_it = |attempt: &Attempt| {
+            !attempt.outlasts(Fault::MachineLost(machine))
+                || attempt.route.writes.iter().any(is_first_write_there)
         };
         self.is_any_running() && !self.order.attempts().any(needs_it)
     }
@@ -65,9 +61,9 @@ impl Steps {
         self.is_epoch_broken
     }
 
-    /// The first running step of each session: its caller, when its attempt began, where, and how often it had been restarted.
+    /// The first running step of each session: its caller, when its attempt began, that attempt, and how often it had been restarted.
     /// The time before an earlier step of the session failed was that one's work.
-    pub fn first_attempts_of_sessions(&self) -> impl Iterator<Item = (Caller, Duration, &Arc<Route>, u32)> {
+    pub fn first_attempts_of_sessions(&self) -> impl Iterator<Item = (Caller, Duration, &Attempt, u32)> {
         let mut sessions = BTreeSet::new();
         self.order.slots.iter().filter_map(move |Slot { pending, attempt }| {
             let (step, attempt) = pending.step().zip(attempt.as_ref())?;
@@ -76,7 +72,7 @@ impl Steps {
             sessions.insert(pending.session).then_some((
                 pending.caller,
                 attempt.launched.max(failed_at),
-                &attempt.route,
+                attempt,
                 restarts,
             ))
         })

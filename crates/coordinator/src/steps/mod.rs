@@ -7,6 +7,7 @@
 //! `cancel` takes one step back, and the end of an epoch takes back all that are running (`epochs`). `aborted_slots` clears away
 //! the attempts of failed and cancelled steps, `crashes` finds the steps that kill their tasks, `shortages` runs alone those
 //! that were refused memory, `readers` keeps those that write nothing out of others' way, and `stalls` says which machines the steps are waiting for.
+//! `laggards` lets attempts finish on their backups, and `disagreements` stops the sessions if a backup's result differs.
 
 mod aborted_slots;
 mod admission;
@@ -14,9 +15,11 @@ mod barrier_room;
 mod cancel;
 mod commits;
 mod crashes;
+mod disagreements;
 mod epochs;
 mod invariants;
 mod keys;
+mod laggards;
 mod loops;
 mod order;
 mod parcels;
@@ -40,6 +43,8 @@ use self::aborted_slots::AbortedSlots;
 use self::barrier_room::BarrierRoom;
 pub use self::commits::{CommittedStep, FailedAttempt, Settled};
 use self::crashes::Crashes;
+use self::disagreements::Disagreements;
+pub use self::disagreements::DoubtedStep;
 use self::keys::Keys;
 use self::order::Order;
 pub use self::requests::Barrier;
@@ -72,6 +77,7 @@ pub struct Steps {
     /// Whether something has happened that ends the epoch.
     is_epoch_broken: bool,
     crashes: Crashes,
+    disagreements: Disagreements,
     aborted_slots: AbortedSlots,
     /// When a step last committed.
     committed_at: Duration,
@@ -97,6 +103,7 @@ impl Steps {
             barrier_room: BarrierRoom::default(),
             is_epoch_broken: false,
             crashes: Crashes::default(),
+            disagreements: Disagreements::default(),
             aborted_slots: AbortedSlots::default(),
             committed_at: Duration::ZERO,
             spread: Watermark::default(),
@@ -181,7 +188,7 @@ impl Steps {
 
     /// Whether a running step uses this machine or task.
     pub fn are_using(&self, suspect: Suspect) -> bool {
-        self.order.attempts().any(|attempt| attempt.route.depends_on(suspect))
+        self.order.attempts().any(|attempt| attempt.counts_on(suspect))
     }
 
     /// Whether a session has any step or barrier in the order.

@@ -29,7 +29,7 @@ use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, StepNumber, Ticket, Var
 use stepwise_tensor::Tensor;
 
 use super::requests::{PendingRequest, RequestKind};
-use crate::plans::Route;
+use crate::plans::{Gaps, Route};
 
 type Tentative = BTreeMap<VariableId, (Version, ShardVersions)>;
 
@@ -78,6 +78,8 @@ pub struct Slot {
 pub struct Attempt {
     pub key: StepKey,
     pub route: Arc<Route>,
+    /// The machines of its route that it does not count on.
+    pub gaps: Gaps,
     pub launched: Duration,
     pub outcome: Option<Result<Vec<Tensor>, Failure>>,
     /// If it has this, its outcome waits for the client to collect it, and lists no fetches.

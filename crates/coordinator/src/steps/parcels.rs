@@ -85,8 +85,8 @@ impl Steps {
         let attempts = self.order.slots.iter_mut().filter_map(|slot| slot.attempt.as_mut());
         for attempt in attempts.filter(|attempt| attempt.outcome.is_none()) {
             let Some(parcel) = &attempt.parcel else { continue };
-            let is_overdue =
-                cx.now - parcel.staged_at >= COLLECTION_WAIT && attempt.route.silence(cx).is_none();
+            let is_overdue = cx.now - parcel.staged_at >= COLLECTION_WAIT
+                && attempt.route.silence(cx, &attempt.gaps).is_none();
             if !cx.parcels.has(Purpose::Fetches(attempt.key))
                 || Probe::CommittedUncollected.hit_if(is_overdue)
             {

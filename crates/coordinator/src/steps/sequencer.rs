@@ -6,6 +6,7 @@ use std::time::Duration;
 use stepwise_graph::Step;
 use stepwise_protocol::client::{Error, Request, SessionId};
 use stepwise_protocol::control::Command;
+use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::{Launch, Watermark};
 use stepwise_protocol::{StepKey, StepNumber, TraceId};
 
@@ -13,6 +14,7 @@ use super::Steps;
 use super::keys::KeyHash;
 use super::order::{Attempt, Slot};
 use super::requests::{Barrier, PendingRequest, RequestKind, SubmittedStep};
+use crate::cluster::faults::Suspect;
 use crate::context::Context;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
@@ -27,7 +29,7 @@ const WINDOWS_AHEAD_OF_LOG: usize = 3;
 const MOST_WINDOWS: usize = 32;
 /// How many of a session's barriers may be in the order. The rest stay in its queue, where nothing searches through them.
 const BARRIERS_IN_ORDER: usize = 4;
-/// How often the watermark goes to every shard, for those that no launch reaches.
+/// How often the watermark goes to every machine, for those that no launch reaches.
 const SPREAD_EVERY: Duration = Duration::from_secs(1);
 
 /// What came of a session's turn.
@@ -64,7 +66,9 @@ impl Steps {
         }
     }
 
-    /// Tells every shard what it may forget, when that has changed.
+    /// Tells every machine what it may forget, when that has changed.
+    ///
+    /// Rule: not only shards keep things until then. So do the senders to a part that has a backup, and a laggard its unfinished runs.
     pub fn spread_watermark(&mut self, cx: &mut Context, shards: &Shards, snapshots: &Snapshots) {
         let watermark = self.watermark(cx, snapshots);
         // What this workspace's last steps replaced may be all that is in the way of another's lone turn.
@@ -78,8 +82,9 @@ impl Steps {
             // Launches carry it, so while steps flow this costs the leader no message.
             let lately =
                 self.order.attempts().last().filter(|attempt| cx.now - attempt.launched < SPREAD_EVERY);
-            for machine in shards.holders() {
-                if shards.has_entered(machine) && !lately.is_some_and(|attempt| attempt.route.has(machine)) {
+            for machine in shards.machines() {
+                let is_launched_on = |attempt: &Attempt| attempt.counts_on(Suspect::Machine(machine));
+                if shards.has_entered(machine) && !lately.is_some_and(is_launched_on) {
                     cx.command_at_once(machine, Command::Advance(self.id, epoch, watermark.clone()));
                 } else {
                     reached_all = false;
@@ -325,6 +330,9 @@ impl Steps {
             self.order.successions.extend(key, route.plan, &route.variables, &versions, is_written);
         let has_predecessor = !predecessors.is_empty();
         let trace = trace(key, &step.compiled.step);
+        let gaps = plans.absentees(step.planned.fingerprint, route.plan).clone();
+        assert!(route.redundancy.spans(&gaps), "a launch reaches a machine of every part");
+        Probe::LaunchLeftMachineOut.hit_if(!gaps.machines.is_empty());
         let launch = Launch {
             key,
             plan: route.plan,
@@ -337,12 +345,13 @@ impl Steps {
             trace,
             reader: route.writes.is_empty().then_some(session),
             may_spill: plans.may_spill(step.planned.fingerprint),
-            absent: Box::default(),
+            absent: gaps.machines.iter().copied().collect(),
         };
         cx.command_at_once(route.root, Command::Launch(launch, step.fed(cx)));
         let (outcome, parcel, reserved_number, is_withdrawn) = Default::default();
         let launched = cx.now;
-        let attempt = Attempt { key, route, launched, outcome, parcel, reserved_number, pins, is_withdrawn };
+        let attempt =
+            Attempt { key, route, gaps, launched, outcome, parcel, reserved_number, pins, is_withdrawn };
         (attempt, has_predecessor)
     }
 }

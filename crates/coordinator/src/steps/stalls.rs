@@ -14,7 +14,7 @@ use stepwise_tensor::DType;
 use super::Steps;
 use super::order::{Attempt, Slot};
 use super::requests::PendingRequest;
-use crate::cluster::faults::Suspect;
+use crate::cluster::faults::{Fault, Suspect};
 use crate::context::Context;
 use crate::health::{Work, cost_of_a_change};
 use crate::io::ConnectionId;
@@ -84,22 +84,26 @@ impl Steps {
 
     /// Whether steps are waiting for something that has been silent for this long, and would do better to go on without it.
     pub fn is_held_up_by(&self, cx: &Context, plans: &Plans, suspect: Suspect, silence: Duration) -> bool {
-        let is_stalled = plans.installed().filter(|plan| plan.route.depends_on(suspect)).any(|plan| {
+        let machine = suspect.machine();
+        let users =
+            || plans.installed().filter(|it| it.route.depends_on(suspect) && !it.left_out.has(machine));
+        let is_stalled = users().any(|plan| {
             let waited = self.waiting_since(plan, cx.now).map(|since| cx.now - since);
             // Steps that have gone on committing show that it is there.
             waited.is_some_and(|waited| !plan.is_ready || 2 * waited >= silence)
         });
-        let attempts = || {
-            self.order
-                .attempts()
-                .filter(|attempt| attempt.route.depends_on(suspect) && attempt.outcome.is_none())
-        };
+        let attempts = || self.order.attempts().filter(|it| it.counts_on(suspect) && it.outcome.is_none());
+        // Nothing starts again for a machine that has a backup, and its part has no other until there is a new plan.
+        let costs_nothing = attempts().next().is_some()
+            && attempts().all(|attempt| attempt.can_spare(machine))
+            && users().all(|plan| plan.route.redundancy.spans(&plan.left_out.with([machine])));
         let waited = |attempt: &Attempt| cx.now - attempt.launched.max(self.committed_at);
         // The next plan may do without it, and its steps follow these.
         let holds_up_a_change = attempts().any(|attempt| {
             2 * waited(attempt) >= silence && plans.installed().all(|it| it.route.plan != attempt.route.plan)
         });
-        (is_stalled || holds_up_a_change) && attempts().all(|it| waited(it) <= SHARE_OF_WORK * silence)
+        costs_nothing
+            || (is_stalled || holds_up_a_change) && attempts().all(|it| waited(it) <= SHARE_OF_WORK * silence)
     }
 
     /// Whether a step that has this plan is running, or is its session's next.
@@ -116,7 +120,8 @@ impl Steps {
         let (mut gain, mut loss) = (Duration::ZERO, Duration::ZERO);
         for Slot { pending, attempt } in &self.order.slots {
             let Some((step, attempt)) = pending.step().zip(attempt.as_ref()) else { continue };
-            let left_out = adopted.left_out.iter().filter(|it| attempt.route.has(it.machine));
+            let left_out =
+                adopted.left_out.iter().filter(|it| !attempt.outlasts(Fault::MachineLost(it.machine)));
             let lag = left_out.map(|it| it.lag).max().filter(|_| step.planned.fingerprint == adopted.step);
             gain += lag.filter(|_| attempt.outcome.is_none()).unwrap_or_default();
             // One that a straggler holds up has spent the rest of its time waiting.
@@ -136,7 +141,7 @@ impl Steps {
             let Some(attempt @ Attempt { route, launched, outcome, .. }) = attempt else { continue };
             let own = match outcome {
                 Some(Err(failure)) if failure.is_transient => Some((*launched, failure.message.clone())),
-                _ => route.silence(cx),
+                _ => route.silence(cx, &attempt.gaps),
             };
             let followed = ahead.iter().find(|it| it.holds_others && route.conflicts_with(it.route));
             let followed = followed.filter(|_| !attempt.goes_ahead());

@@ -15,7 +15,7 @@ use crate::TICK;
 use crate::context::Context;
 use crate::io::ConnectionId;
 use crate::outbox::Caller;
-use crate::plans::Route;
+use crate::plans::{Gaps, Route};
 use crate::wait::Stall;
 
 pub(super) const INTERRUPTED: &str = "it was interrupted by one failure after another";
@@ -48,7 +48,7 @@ struct HeldUp {
     call: CallId,
     /// The routes on which that happened, each with its silences since, whether or not the step has stayed on it.
     /// They are copies, since a plan stays installed for as long as its own route is held.
-    routes: BTreeMap<PlanId, (Route, Stalls)>,
+    routes: BTreeMap<PlanId, (Route, Gaps, Stalls)>,
     /// Its attempts that drains have undone since, and that it has not been charged with.
     drained: Vec<Restart>,
 }
@@ -80,14 +80,14 @@ impl Account {
     fn follow_silent_routes(&mut self, cx: &Context) {
         let Some(HeldUp { call, routes, drained }) = &mut self.held_up else { return };
         let waiter = Waiter { call: *call, began: Duration::ZERO, kind: CallKind::Step };
-        routes.retain(|_, (route, silences)| {
-            if let Some((since, _)) = route.silence(cx) {
+        routes.retain(|_, (route, gaps, silences)| {
+            if let Some((since, _)) = route.silence(cx, gaps) {
                 silences.charge(Scope::From(*call), Cause::Silence, lately(since, cx.now));
             }
             silences.forget_old(cx.now);
             !silences.is_empty()
         });
-        if routes.values().any(|(_, silences)| silences.stalled_for(waiter, cx.now) >= MOST_STALLED) {
+        if routes.values().any(|(.., silences)| silences.stalled_for(waiter, cx.now) >= MOST_STALLED) {
             std::mem::take(drained).into_iter().for_each(|restart| self.note_restart(restart));
         }
     }
@@ -159,11 +159,11 @@ impl Accounts {
     }
 
     /// Notes that a session's first step is running on a route which is silent.
-    pub fn note_silent_route(&mut self, Caller { connection, call }: Caller, route: &Route) {
+    pub fn note_silent_route(&mut self, Caller { connection, call }: Caller, route: &Route, gaps: &Gaps) {
         let held_up = &mut self.by_connection.entry(connection).or_default().held_up;
         held_up.take_if(|step| step.call != call);
         let step = held_up.get_or_insert(HeldUp { call, routes: BTreeMap::new(), drained: Vec::new() });
-        step.routes.entry(route.plan).or_insert_with(|| (route.clone(), Stalls::default()));
+        step.routes.entry(route.plan).or_insert_with(|| (route.clone(), gaps.clone(), Stalls::default()));
     }
 
     /// The error for a call, if it is time to give it up.

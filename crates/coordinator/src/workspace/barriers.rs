@@ -275,6 +275,7 @@ impl Workspace {
     ) -> Outcome {
         let name = if let Some(Keep::Name(name)) = &keep { Some(name) } else { None };
         let check = name.filter(|_| !is_full).and_then(|name| self.snapshots.take_check(name));
+        self.steps.check_not_stopped(session)?;
         self.steps.check_losses(cx, session)?;
         let checked =
             check.transpose()?.and(name).and_then(|name| cx.metadata(self.id).find_checkpoint(name));

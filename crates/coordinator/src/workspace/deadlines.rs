@@ -60,8 +60,7 @@ impl Workspace {
 
     /// A step that waits for its plan's machines is stalled while one is silent, even if it needs no row from there.
     pub(super) fn note_silence_of_plan(&mut self, cx: &Context, caller: Caller, step: Fingerprint) {
-        if let Some(route) = self.plans.route_of(step)
-            && let Some((since, why)) = cx.silence_among(|suspect| route.depends_on(suspect))
+        if let Some((since, why)) = self.plans.silence_of(cx, step)
             && !self.shards.is_filling(cx, None)
         {
             self.accounts.note_silence(&(caller, since, why), cx.now);
@@ -125,9 +124,9 @@ impl Workspace {
             }
         }
         if !self.accounts.is_empty() {
-            for (caller, _, route, _) in self.steps.first_attempts_of_sessions() {
-                if route.silence(cx).is_some() {
-                    self.accounts.note_silent_route(caller, route);
+            for (caller, _, attempt, _) in self.steps.first_attempts_of_sessions() {
+                if attempt.route.silence(cx, &attempt.gaps).is_some() {
+                    self.accounts.note_silent_route(caller, &attempt.route, &attempt.gaps);
                 }
             }
             self.accounts.review(cx, &self.steps.connections().map(|(connection, _)| connection).collect());

@@ -2,7 +2,7 @@
 
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::{Error, Open, Reply, Request, SaveProgress, SessionId};
-use stepwise_protocol::control::{ChoreError, ChoreOutput};
+use stepwise_protocol::control::{ChoreError, ChoreOutput, Tally};
 use stepwise_protocol::parcel::{Item, ParcelId};
 use stepwise_protocol::step::Failure;
 use stepwise_protocol::{ChoreId, Epoch, Piece, PlanId, ShardId, StepKey, TraceId};
@@ -265,8 +265,16 @@ impl Workspace {
         self.plans.note_installed(machine, plan);
     }
 
-    pub fn note_outcome(&mut self, attempt: StepKey, outcome: Result<Vec<Tensor>, Failure>) {
-        self.steps.note_outcome(attempt, outcome);
+    pub fn note_staged(&mut self, attempt: StepKey, fetches: Vec<Tensor>) {
+        self.steps.note_staged(attempt, fetches);
+    }
+
+    pub fn note_failure(&mut self, attempt: StepKey, part: MachineId, host: MachineId, failure: Failure) {
+        self.steps.note_failure(attempt, part, host, failure);
+    }
+
+    pub fn note_tallies(&mut self, cx: &Context, tallies: &[Tally]) {
+        self.monitor.note_tallies(cx, tallies);
     }
 
     /// Notes that an attempt is staged, and gives whoever is to collect its fetches.

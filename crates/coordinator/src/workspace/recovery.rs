@@ -8,7 +8,9 @@ use std::time::Duration;
 use stepwise_ledger::catalog::suspended;
 use stepwise_ledger::change::{Edit, Horizon, RollBack, SessionsEdit};
 use stepwise_ledger::manifest::Serial;
+use stepwise_program::MachineId;
 use stepwise_protocol::client::{Error, Open};
+use stepwise_protocol::control::Disagreement;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::lost_steps::Doubt;
 
@@ -18,6 +20,7 @@ use crate::context::Context;
 use crate::durability::{Verdict, blind_generation};
 use crate::shards::{Interruption, Rehoming};
 use crate::snapshots::Voided;
+use crate::steps::DoubtedStep;
 
 /// A drain is no fault, and waits for no step. So drains may restart a step this often for each machine before they count against it.
 const RESTARTS_FOR_A_DRAIN: usize = 8;
@@ -214,6 +217,40 @@ impl Workspace {
             cx,
             RollBack { checkpoint, generation, reason, exact: true, is_restore: false },
         );
+    }
+
+    /// Stops the job, since one of two machines has computed wrongly.
+    ///
+    /// Rule: a step that has committed may have used the wrong result, so it is undone with all that has not been saved. No program
+    /// that is started again then builds on it.
+    pub fn note_disagreement(&mut self, cx: &mut Context, Disagreement { key, machines, .. }: Disagreement) {
+        let (metadata, step) = (cx.metadata(self.id), self.steps.doubted_step(key));
+        let name = |it: MachineId| cx.ledger.machines.get(it.index()).map_or("?", |entry| &entry.name);
+        let ([one, other], saved) = (machines.map(name), metadata.saved_step());
+        let outcome = match &step {
+            DoubtedStep::Running(key) => format!("the step '{key}', which was not applied"),
+            DoubtedStep::Committed(number) if *number > saved => {
+                format!("step {number}, so the steps after step {saved} have been undone")
+            }
+            DoubtedStep::Committed(number) => format!("step {number}: restore a checkpoint from before it"),
+            DoubtedStep::TakenBack => "a step that was not applied".into(),
+            DoubtedStep::Forgotten => {
+                format!("a step of long ago, and all after step {saved} have been undone")
+            }
+        };
+        let why = format!(
+            "{one} and {other} got different results for {outcome}. One of them has a faulty processor or memory: \
+             drain both, and start the program again"
+        );
+        log_in!(error, cx.state(self.id), why, "two machines disagreed");
+        let must_undo =
+            matches!(step, DoubtedStep::Committed(_) | DoubtedStep::Forgotten) && metadata.head != saved;
+        if must_undo || self.steps.has_unstopped_session() {
+            self.steps.stop_sessions(cx, why.clone());
+        }
+        if must_undo {
+            self.lose_shard(cx, why);
+        }
     }
 
     /// Starts a new generation from the checkpoint that a client has asked for.

@@ -116,8 +116,9 @@ impl Workspace {
             self.monitor.trace_for_heat(cx, step, route.plan);
         }
         let is_holder = |machine| self.shards.is_holder(machine);
-        let trace =
-            |key, graph: &_| self.monitor.mark_for_trace(key, graph, route.plan, route.places(), is_holder);
+        let absent = self.plans.absentees(step, route.plan);
+        let places = route.places().filter(|place| !absent.has(place.machine()));
+        let trace = |key, graph: &_| self.monitor.mark_for_trace(key, graph, route.plan, places, is_holder);
         match self.steps.launch_next(cx, session, route, &self.plans, &self.snapshots, trace) {
             Ok(has_predecessor) => {
                 self.plans.note_launch(step, has_predecessor);
