@@ -51,11 +51,11 @@ fn among_hundreds_of_machines_one_that_hardly_runs_is_found_within_two_seconds()
 
 #[test]
 fn a_link_between_hosts_that_stall_is_not_blamed_when_the_steps_slow_down() {
-    for (wake_delay, is_blamed) in [(millis(0), true), (millis(1), false)] {
+    for (wake_micros, is_blamed) in [(0, true), (90, false)] {
         let mut job = Job::new(2, 2);
         job.run_calmly(128, 150);
         for (from, to) in [(0, 1), (1, 0)] {
-            job.world.agents[from].wake_delay = wake_delay;
+            job.world.agents[from].wake_delay = std::time::Duration::from_micros(wake_micros);
             job.report_slow_link(from, to, false);
         }
         job.run_calmly(48, 300);

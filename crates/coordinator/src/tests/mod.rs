@@ -17,6 +17,7 @@ mod histories;
 mod host_stalls;
 mod interleavings;
 mod kept_epochs;
+mod laggards;
 mod large_catalogs;
 mod large_requests;
 mod large_workspaces;

@@ -31,10 +31,13 @@ impl World {
             },
             Effect::Confirm if self.is_slow_to_confirm => {}
             Effect::Confirm => self.inputs.extend(self.stalled.is_none().then_some(Input::Confirmed)),
-            Effect::Plan(job) => match &mut self.plans {
-                Some(held) => held.push(Input::Planned(job.run())),
-                None => self.inputs.push_back(Input::Planned(job.run())),
-            },
+            Effect::Plan(job) => {
+                let planned = Input::Planned(self.with_leaves(job.run()));
+                match &mut self.plans {
+                    Some(held) => held.push(planned),
+                    None => self.inputs.push_back(planned),
+                }
+            }
             Effect::Store(_, ref call) if self.holds(call) => self.held_calls.push(effect),
             Effect::Store(..) if self.store_is_hung => {}
             Effect::Store(id, call) => {
@@ -146,6 +149,7 @@ impl World {
     }
 
     fn obey(&mut self, machine: usize, command: Command) {
+        self.agents[machine].commands += 1;
         match command {
             _ if self.agents[machine].is_deaf => {}
             Command::Enter(NewEpoch { workspace, epoch, shards }) => {

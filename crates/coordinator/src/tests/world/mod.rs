@@ -4,6 +4,7 @@
 
 pub mod backups;
 mod effects;
+mod leaves;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -45,6 +46,10 @@ pub struct Agent {
     pub address: &'static str,
     pub is_silent: bool,
     pub is_deaf: bool,
+    /// It is a spare compute machine, which `leaves` adds to plans.
+    pub is_leaf: bool,
+    /// How many it has been sent.
+    pub commands: usize,
     /// While its link is thin, the passes of streams to it wait here.
     pub passes: Option<Vec<ChoreOrder>>,
     /// Whether it has been told that it is ready, and that it may stop.
@@ -600,7 +605,8 @@ impl World {
     }
 
     pub fn introduction(&self, machine: usize) -> Join {
-        let kind = if machine == COMPUTE { TaskKind::Compute } else { TaskKind::Parameter };
+        let is_leaf = self.agents[machine].is_leaf;
+        let kind = if machine == COMPUTE || is_leaf { TaskKind::Compute } else { TaskKind::Parameter };
         let task = TaskSpec { name: format!("task-{machine}"), kind, speed: 1.0, memory_bytes: 1 << 30 };
         let idle = TaskSpec {
             name: format!("idle-{machine}"),
@@ -614,7 +620,7 @@ impl World {
             incarnation: Incarnation(self.agents[machine].boots),
             address: self.agents[machine].address.into(),
             upload_address: format!("machine-{machine}:1"),
-            spare: false,
+            spare: is_leaf,
             can_abort: !self.agents[machine].is_of_protocol_11,
             zone: self.agents[machine].zone.into(),
             tasks: [task].into_iter().chain(self.agents[machine].idle_life.map(|_| idle)).collect(),
