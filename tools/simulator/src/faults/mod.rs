@@ -170,6 +170,21 @@ pub const TAKEOVERS: &[Fault] = &[
     tasks::CRASH_COMPUTE,
 ];
 
+/// Those that make a machine late or dead, or keep its peers' frames from it.
+pub const LAGGARDS: &[Fault] = &[
+    machines::FREEZE,
+    machines::FREEZE,
+    machines::FREEZE,
+    machines::CRASH,
+    machines::SLOW,
+    network::CLOG,
+    network::CLOG,
+    network::BREAK,
+    network::CUT_WORKERS,
+    tasks::CRASH_COMPUTE,
+    tasks::FREEZE,
+];
+
 /// Those of a pool of preemptible machines that an autoscaler refills.
 pub const CHURN: &[Fault] = &[
     machines::CRASH,

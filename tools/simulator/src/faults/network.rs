@@ -9,7 +9,7 @@ use stepwise_worker::Task;
 use super::machines::MOST_MACHINES;
 use super::{Fault, Harm, Injection, Injury, names, running_machines};
 use crate::random::Random;
-use crate::world::{Node, World};
+use crate::world::{Node, Role, World};
 
 pub const BREAK: Fault = Fault {
     name: "break connections",
@@ -122,6 +122,24 @@ pub const DELAY_REPORTS: Fault = Fault {
         let (machine, leader) = (random.pick(&running_machines(world))?, world.env.log.leader()?);
         world.env.network.cut(machine, leader);
         until_mended(world.env.name(machine), vec![(machine, leader)])
+    },
+};
+
+/// Transfers wait with their senders, which drop those whose steps end meanwhile. Launches and pings still pass.
+pub const CLOG: Fault = Fault {
+    name: "fill the links to a machine",
+    harm: Harm::Time,
+    strike: |world, random| {
+        let node = random.pick(&running_machines(world))?;
+        let id = world.machine(node)?.0.id()?;
+        let set_clogged = move |world: &mut World, is_clogged| {
+            for node in world.nodes(|role| matches!(role, Role::Machine(_))) {
+                world.machine(node).into_iter().for_each(|(it, _)| it.set_clogged(id, is_clogged));
+            }
+        };
+        set_clogged(world, true);
+        let injection = Injection::new(world.env.name(node), move |world| set_clogged(world, false))?;
+        Some(injection.causing([Injury::Stall(node, None)]))
     },
 };
 

@@ -16,7 +16,7 @@ mod towers;
 use std::cell::Cell;
 
 use stepwise_graph::{Initializer, Origin, Step, Variable};
-use stepwise_program::{ExchangeForm, Placer};
+use stepwise_program::{Cover, Exchange, ExchangeForm, Placer};
 use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{CompiledId, VariableInfo};
 use stepwise_tensor::{DType, Tensor};
@@ -179,6 +179,23 @@ impl Workspace {
         let mut staged = self.with_programs(Vec::new());
         staged.variables.extend(delayed::stages(find("table"), find("weights")));
         staged.with_trainer(delayed::build, delayed::meddle, random)
+    }
+
+    /// The same as [`Self::with_training`], but its replicas have backups and few owners. Some of its trainers have a check in each replica.
+    pub fn with_backups(&self, random: &mut Random) -> Self {
+        use ExchangeForm::{Direct, Flat, Nested, Striped};
+        let recipe = |random: &mut Random| {
+            let exchange = Exchange {
+                form: Some(random.one_of([Direct, Flat, Flat, Nested, Striped])),
+                owners: Some(random.one_of([1, 1, 2])),
+                machines: Some(random.one_of([4, Exchange::ALL_MACHINES])),
+                cover: Some(random.one_of([Cover::Pairs, Cover::Backups])),
+            };
+            (towers::build_wide as Build, Random::new(random.bits()), Placer::Exchange(exchange))
+        };
+        let mut chosen = vec![recipe(random); random.one_of([4, 12])];
+        chosen.extend([recipe(random), (nudge::build, Random::new(random.bits()), Placer::Cost)]);
+        self.with_programs(chosen)
     }
 
     fn with_trainer(&self, trainer: Build, other: Build, random: &mut Random) -> Self {

@@ -11,6 +11,11 @@ pub fn build(g: Builder, random: &mut Random) -> Program {
     with_replicas(g, random.within(1..=6))
 }
 
+/// With enough replicas for each of several machines to have some.
+pub fn build_wide(g: Builder, random: &mut Random) -> Program {
+    with_replicas(g, random.within(4..=12))
+}
+
 pub fn with_replicas(mut g: Builder, replicas: usize) -> Program {
     let (losses, Gradients { dense, rows }) = gradients(&mut g, replicas);
     g.update("weights", UpdateKind::Add, &[dense]);

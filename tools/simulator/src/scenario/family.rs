@@ -75,6 +75,9 @@ pub enum Family {
     RowsOnDisk,
     /// As in `training`, on like compute machines whose lateness and speed keep changing, so that plans are recast under faults.
     Recasts,
+    /// As in `training`, with pairs or backups on like compute machines that keep freezing, dying and falling behind, while steps are
+    /// cancelled and owners change.
+    Laggards,
 }
 
 impl std::fmt::Display for Family {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use stepwise_graph::TaskKind;
 
-use super::{Copies, Family, MachineSpec, Scenario};
-use crate::faults::{DELAY_REPORTS, LINKS, RELAPSES, STRAND, TAKEOVERS};
+use super::{Copies, Family, MachineSpec, STEADFAST_MACHINES, Scenario};
+use crate::faults::{DELAY_REPORTS, LAGGARDS, LINKS, RELAPSES, STRAND, TAKEOVERS};
 use crate::programs::Workspace;
 use crate::random::Random;
 use crate::workloads::{Habits, Script, TIDY, WORKLOADS};
@@ -45,6 +45,35 @@ impl Scenario {
         }
         (scenario.pace.has_moods, scenario.settings.least_gain_percent) = (true, -100);
         scenario
+    }
+
+    /// Half of the seeds have only the faults that make laggards, and the others also those of their kind of training.
+    pub(super) fn draw_with_laggards(random: &mut Random) -> Self {
+        use Family::{Copies, Hot, Plain, Reshards, SlowSteps};
+        let kind = random.one_of([Plain, Plain, Plain, Copies, SlowSteps, Reshards, Hot]);
+        let mut scenario = Self::draw_for_trainer(kind, Workspace::with_backups, random);
+        scenario.machines.truncate(STEADFAST_MACHINES + random.within(0..=1));
+        for spec in &mut scenario.machines[1..] {
+            spec.tasks.iter_mut().for_each(|task| task.kind = TaskKind::Parameter);
+        }
+        let tasks = random.within(1..=2);
+        for _ in 0..random.within(4..=10) {
+            let index = scenario.machines.len();
+            scenario.machines.push(MachineSpec::draw_alike(index, (TaskKind::Compute, tasks), random));
+        }
+        scenario.clients.iter_mut().filter(|_| random.chance(0.3)).for_each(Script::cancel_often);
+        (scenario.pace.has_moods, scenario.pace.has_lanes) = (random.chance(0.3), random.chance(0.3));
+        scenario.pace.thresholds = random.chance(0.15).then(|| Self::draw_thresholds(random));
+        if scenario.copies == super::Copies::Enough {
+            return scenario;
+        }
+        if random.chance(0.5) {
+            scenario.faults.clear();
+        }
+        scenario.faults.extend(LAGGARDS);
+        let longest_gap_ms = scenario.storm.as_millis() as u64 / random.one_of([8, 32]);
+        let (cue, longest_fault_ms) = (Some(Cue::Launch), random.one_of([400, 2_000, 8_000]));
+        Self { cue, longest_gap_ms, longest_fault_ms, ..scenario }
     }
 
     pub(super) fn draw_with_lanes(random: &mut Random) -> Self {

@@ -129,6 +129,7 @@ impl Scenario {
             Family::NamedBackups => Self::draw_with_backups(random).with_namer(NAME_ONLY, random),
             Family::RowsOnDisk => Self::draw_with_rows_on_disk(random),
             Family::Recasts => Self::draw_with_recasts(random),
+            Family::Laggards => Self::draw_with_laggards(random),
             Family::Upgrades => Self::draw_with_upgrade(random).1,
         }
     }

@@ -25,7 +25,7 @@ impl Scenario {
         scenario
     }
 
-    fn draw_for_trainer(
+    pub(super) fn draw_for_trainer(
         kind: Family,
         train: fn(&Workspace, &mut Random) -> Workspace,
         random: &mut Random,

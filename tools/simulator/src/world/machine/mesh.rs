@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_program::MachineId;
-use stepwise_protocol::ClusterId;
+use stepwise_protocol::step::Transfer;
+use stepwise_protocol::{ClusterId, StepKey};
 use stepwise_trace::downtime::LinkSilences;
 use stepwise_worker::PeerMessage;
 
@@ -80,6 +81,9 @@ pub struct Mesh {
     node: Node,
     identity: Option<(ClusterId, MachineId)>,
     peers: BTreeMap<MachineId, Peer>,
+    /// The peers whose links have no room, and the transfers that wait for it.
+    clogged: BTreeSet<MachineId>,
+    queued: Vec<(MachineId, Transfer)>,
 }
 
 impl Mesh {
@@ -91,6 +95,8 @@ impl Mesh {
             node,
             identity: None,
             peers: BTreeMap::new(),
+            clogged: BTreeSet::new(),
+            queued: Vec::new(),
         }
     }
 
@@ -129,7 +135,25 @@ impl Mesh {
             .map(|(&id, _)| id)
     }
 
+    pub fn id(&self) -> Option<MachineId> {
+        self.identity.map(|(_, id)| id)
+    }
+
+    pub fn set_clogged(&mut self, peer: MachineId, is_clogged: bool) {
+        _ = if is_clogged { self.clogged.insert(peer) } else { self.clogged.remove(&peer) };
+    }
+
+    /// Sends what there is room for, and drops the transfers of steps that have ended.
+    pub fn send_queued(&mut self, is_live: impl Fn(StepKey) -> bool, env: &mut Env) {
+        let live = std::mem::take(&mut self.queued).into_iter().filter(|(_, it)| is_live(it.key));
+        live.for_each(|(to, transfer)| self.send(to, PeerMessage::Transfer(transfer), env));
+    }
+
     pub fn send(&mut self, to: MachineId, message: PeerMessage, env: &mut Env) {
+        let message = match message {
+            PeerMessage::Transfer(it) if self.clogged.contains(&to) => return self.queued.push((to, it)),
+            message => message,
+        };
         let peer = self.peers.entry(to).or_default();
         match peer.link.as_mut().filter(|link| link.greeted) {
             Some(link) => link.send(Message::Peer(message), env),

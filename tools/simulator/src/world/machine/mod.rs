@@ -8,6 +8,7 @@ mod threads;
 
 use std::time::Duration;
 
+use stepwise_program::MachineId;
 use stepwise_protocol::Incarnation;
 use stepwise_protocol::control::{Command, Health, Host, Join, Report};
 use stepwise_protocol::coverage::Probe;
@@ -137,6 +138,15 @@ impl Machine {
     /// Has each of its tasks take this much longer over every turn.
     pub fn set_lag(&mut self, lag: Duration) {
         self.tasks.iter_mut().for_each(|task| task.lag = lag);
+    }
+
+    pub fn id(&self) -> Option<MachineId> {
+        self.mesh.id()
+    }
+
+    /// Has its transfers to a peer wait, or go on at its next tick.
+    pub fn set_clogged(&mut self, peer: MachineId, is_clogged: bool) {
+        self.mesh.set_clogged(peer, is_clogged);
     }
 
     pub(super) fn handle(&mut self, signal: Signal, env: &mut Env) {
@@ -278,6 +288,7 @@ impl Machine {
         self.ticks += 1;
         self.leader.tick(&self.join, env).into_iter().for_each(|event| self.hear_leader(event, env));
         self.mesh.tick(env);
+        self.mesh.send_queued(|key| self.agent.is_live(key), env);
         self.agent.send_deferred();
         // Most of a seed's time is idle, and timing echoes all through it would be most of the work.
         if std::mem::take(&mut self.has_worked) {
