@@ -13,11 +13,11 @@ use stepwise_protocol::{PlanId, WorkspaceId};
 
 use super::Plans;
 use super::compiled::Compiled;
-use super::redundancy::{Redundancy, Gaps};
 use super::footprint::Footprint;
 use super::installation::{Base, Installation};
 use super::layout::Layout;
 use super::recasts::News;
+use super::redundancy::{Gaps, Redundancy};
 use super::refusal::Refusal;
 use super::route::Route;
 use super::shortfalls::Shortfalls;

@@ -46,7 +46,6 @@ use stepwise_protocol::{PlanId, WorkspaceId};
 
 pub use self::compiled::Compiled;
 use self::compiles::{Compiling, SessionSteps};
-pub use self::redundancy::Gaps;
 pub use self::feeds::Feeds;
 use self::first_values::FirstValues;
 pub use self::first_values::{UploadRequest, beginning_of, checkpoint_contents};
@@ -56,6 +55,7 @@ pub use self::oversize::Oversize;
 pub use self::planning::Adopted;
 use self::planning::Planning;
 use self::provisional::ProvisionalVariables;
+pub use self::redundancy::Gaps;
 pub use self::route::Route;
 pub use self::touched_rows::TouchedRows;
 use self::tuning::Effort;

@@ -9,7 +9,7 @@ use stepwise_program::{MachineId, Place, TaskId};
 use stepwise_protocol::control::Command;
 use stepwise_protocol::{PlanId, ShardId, VariableId, WorkspaceId};
 
-use super::redundancy::{Redundancy, Gaps};
+use super::redundancy::{Gaps, Redundancy};
 use crate::cluster::faults::{Fault, Suspect};
 use crate::context::Context;
 use crate::sharing::precedence::Footprint;

@@ -22,9 +22,11 @@ impl Steps {
 
     /// Breaks the epoch if a running step cannot finish after the fault. `is_shared` says whether it hit several workspaces.
     pub fn note_fault(&mut self, fault: Fault, is_shared: bool) {
-        self.is_epoch_broken |= !self.order.attempts().all(|attempt| attempt.outlasts(fault));
+        if !self.order.attempts().all(|attempt| attempt.outlasts(fault)) {
+            self.break_epoch(&format!("{fault:?}"));
+        }
         if let Fault::TaskCrashed(task) = fault {
-            self.crashes.note_crash(task, self.is_epoch_broken && self.is_hit_by(fault), is_shared);
+            self.crashes.note_crash(task, self.is_epoch_broken() && self.is_hit_by(fault), is_shared);
         }
         let attempts = self.order.slots.iter_mut().filter_map(|slot| slot.attempt.as_mut());
         attempts.for_each(|attempt| attempt.note_fault(fault));
@@ -53,12 +55,16 @@ impl Steps {
     }
 
     /// Has the epoch end before any other step commits or is launched.
-    pub fn break_epoch(&mut self) {
-        self.is_epoch_broken = true;
+    pub fn break_epoch(&mut self, why: &str) {
+        self.broken_by.get_or_insert_with(|| why.into());
     }
 
     pub fn is_epoch_broken(&self) -> bool {
-        self.is_epoch_broken
+        self.broken_by.is_some()
+    }
+
+    pub fn why_epoch_is_broken(&self) -> Option<&str> {
+        self.broken_by.as_deref()
     }
 
     /// The first running step of each session: its caller, when its attempt began, that attempt, and how often it had been restarted.
@@ -87,7 +93,7 @@ impl Steps {
         }
         let slots = self.order.abort();
         self.requeue(cx, slots);
-        self.is_epoch_broken = false;
+        self.broken_by = None;
         self.crashes.note_epoch_ended();
         self.aborted_slots.note_cleared(cx.now);
         cx.isolated.remove(&self.id);

@@ -42,7 +42,9 @@ impl Steps {
         if let Some(attempt) = self.attempt_mut(key) {
             attempt.gaps.failures.insert((part, host));
             let is_local = failure.is_transient || failure.shortage.is_some();
-            if !Probe::BackupOutlastedFailure.hit_if(is_local && attempt.route.redundancy.spans(&attempt.gaps)) {
+            if !Probe::BackupOutlastedFailure
+                .hit_if(is_local && attempt.route.redundancy.spans(&attempt.gaps))
+            {
                 attempt.outcome.get_or_insert(Err(failure));
             }
         }

@@ -74,8 +74,8 @@ pub struct Steps {
     ended_steps: u64,
     committed_steps: u64,
     barrier_room: BarrierRoom,
-    /// Whether something has happened that ends the epoch.
-    is_epoch_broken: bool,
+    /// The first thing to have happened that ends the epoch, in words for the log.
+    broken_by: Option<String>,
     crashes: Crashes,
     disagreements: Disagreements,
     aborted_slots: AbortedSlots,
@@ -101,7 +101,7 @@ impl Steps {
             ended_steps: 0,
             committed_steps: 0,
             barrier_room: BarrierRoom::default(),
-            is_epoch_broken: false,
+            broken_by: None,
             crashes: Crashes::default(),
             disagreements: Disagreements::default(),
             aborted_slots: AbortedSlots::default(),

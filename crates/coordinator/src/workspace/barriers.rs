@@ -396,7 +396,7 @@ impl Workspace {
         cx.edit(self.id, Edit::Session(session, SessionEdit::Did(caller.call)));
         self.plans.check_variables(cx);
         if self.steps.must_clear_aborted_slots(cx) {
-            self.end_epoch_for_free(cx);
+            self.end_epoch_for_free(cx, "a variable was dropped");
         }
     }
 
@@ -475,7 +475,7 @@ impl Workspace {
             self.unshared.push(connection);
         }
         if has_slots {
-            self.end_epoch(cx);
+            self.end_epoch(cx, "variables were replaced");
         }
         self.plans.cancel_unwanted_planning(cx);
         let is_open = |session| self.steps.connection_of(session).is_some();

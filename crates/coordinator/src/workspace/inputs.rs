@@ -249,7 +249,7 @@ impl Workspace {
         }
         let findings = self.shards.note_missing(cx, task, missing);
         if findings.must_ask_again {
-            self.steps.break_epoch();
+            self.steps.break_epoch("a lagging copy must be asked again");
         }
         if findings.has_failed_over {
             self.plans.check_variables(cx);
@@ -338,7 +338,7 @@ impl Workspace {
                     self.durability.note_change();
                 }
                 if self.steps.gain_by_starting_again(cx, &adopted) {
-                    self.steps.break_epoch();
+                    self.steps.break_epoch("a new plan does without a late machine");
                 }
             }
         }

@@ -241,7 +241,7 @@ impl Workspace {
         self.shards.withdraw_moves(cx, &is_out);
         self.snapshots.withdraw_requests(cx, &mut self.durability, &is_out);
         if !self.snapshots.is_resharding() && self.shards.dismiss_successors(cx) {
-            self.end_epoch(cx);
+            self.end_epoch(cx, "a reshard was given up");
         }
     }
 
@@ -255,7 +255,7 @@ impl Workspace {
         let is_in_the_way = self.shards.is_short_of_time() && self.snapshots.save_callers().nth(1).is_some();
         if self.shards.has_successors_on_notice(cx) {
             // That gives them up, and they are placed afresh.
-            self.end_epoch(cx);
+            self.end_epoch(cx, "a reshard needs other machines");
         }
         let stage = if is_in_the_way {
             let why =
@@ -268,7 +268,7 @@ impl Workspace {
             let ReshardStage::Placed(divisions) = stage else { return Ok(()) };
             let progress = if divisions.is_empty() { Ok(()) } else { Err(Wait::Busy) };
             self.steps.note_yielding();
-            self.end_epoch(cx);
+            self.end_epoch(cx, "a reshard's shards have their places");
             self.shards.load_successors(cx, &written, divisions);
             progress
         });
@@ -277,7 +277,7 @@ impl Workspace {
             self.note_waits(cx, waits);
             let error = self.snapshots.charge_wait_to_first_save(cx, wait)?;
             if self.shards.dismiss_successors(cx) {
-                self.end_epoch(cx);
+                self.end_epoch(cx, "a reshard was given up");
             }
             return Some(Err(error));
         }
@@ -287,7 +287,7 @@ impl Workspace {
         }
         self.plans.check_variables(cx);
         self.steps.note_yielding();
-        self.end_epoch(cx);
+        self.end_epoch(cx, "a reshard is complete");
         Some(Ok(Reply::Done))
     }
 

@@ -33,7 +33,7 @@ impl Workspace {
         }
         // What held no shard and ran no step takes nothing with it. So of many such losses, only the first costs an epoch.
         if self.shards.note_fault(cx, fault) && !self.go_on_without(cx, fault) {
-            self.steps.break_epoch();
+            self.steps.break_epoch(&format!("{fault:?}"));
         }
         self.steps.note_fault(fault, is_shared);
         self.snapshots.note_fault(cx, fault);
@@ -73,9 +73,7 @@ impl Workspace {
 
     /// Ends the epoch if a fault has broken it, and fails the steps that faults have interrupted too often.
     pub(super) fn end_broken_epoch(&mut self, cx: &mut Context) {
-        if !self.steps.is_epoch_broken() {
-            return;
-        }
+        let Some(why) = self.steps.why_epoch_is_broken().map(str::to_owned) else { return };
         self.accounts.note_interruption(self.steps.held_back(), cx.now);
         let is_crash = self.steps.has_met_crash();
         if let Some(error) = self.steps.charge_crash(cx) {
@@ -83,21 +81,21 @@ impl Workspace {
         }
         self.note_restarts_by_fault(cx, is_crash);
         self.shards.add_standbys_to_new_homes(cx);
-        self.end_epoch(cx);
+        self.end_epoch(cx, &why);
         self.give_up_expired_calls(cx);
     }
 
     /// Drops all uncommitted work, and charges the running steps with that. They go back to their queues.
-    pub(super) fn end_epoch(&mut self, cx: &mut Context) {
+    pub(super) fn end_epoch(&mut self, cx: &mut Context, why: &str) {
         self.note_restarts(cx, 0);
-        self.end_epoch_for_free(cx);
+        self.end_epoch_for_free(cx, why);
     }
 
     /// The same, for a cause from which a step is protected in the end, and which therefore must not wear it out.
-    pub(super) fn end_epoch_for_free(&mut self, cx: &mut Context) {
+    pub(super) fn end_epoch_for_free(&mut self, cx: &mut Context, why: &str) {
         self.abort_steps(cx);
         cx.edit(self.id, Edit::Epoch);
-        log_in!(info, cx.state(self.id), "began an epoch");
+        log_in!(info, cx.state(self.id), why, "began an epoch");
         self.shards.announce_epoch(cx);
     }
 
@@ -123,7 +121,7 @@ impl Workspace {
                 cx,
                 if is_for_drain { RESTARTS_FOR_A_DRAIN * cx.ledger.machines.len() } else { 0 },
             );
-            self.end_epoch_for_free(cx);
+            self.end_epoch_for_free(cx, &format!("{interruption:?}"));
         }
         if matches!(
             interruption,
@@ -159,7 +157,7 @@ impl Workspace {
         if has_moved {
             self.plans.check_variables(cx);
             // The next epoch tells the old home to let go, should it only have been frozen.
-            self.steps.break_epoch();
+            self.steps.break_epoch("shards have new homes");
         }
     }
 
@@ -196,7 +194,7 @@ impl Workspace {
         }
         match verdict {
             // The next inventory finds the shard missing again, and then the loss is exact.
-            Some(Verdict::LogIsWhole { misses_shard: true }) => self.steps.break_epoch(),
+            Some(Verdict::LogIsWhole { misses_shard: true }) => self.steps.break_epoch("a shard is missing"),
             Some(Verdict::Unknowable) => self.roll_back_unconfirmed(cx),
             Some(Verdict::LogIsWhole { misses_shard: false }) | None => {}
         }

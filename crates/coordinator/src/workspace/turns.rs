@@ -150,7 +150,10 @@ impl Workspace {
             }
         }
         if self.steps.must_clear_aborted_slots(cx) {
-            self.end_epoch_for_free(cx);
+            self.end_epoch_for_free(
+                cx,
+                "a step failed, was cancelled or was refused memory, or a variable was dropped",
+            );
         }
         self.steps.pass_on_lone_turn(cx);
         self.steps.note_durable(cx);
