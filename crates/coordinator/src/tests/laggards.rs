@@ -100,7 +100,7 @@ fn no_fault_of_a_covered_machine_ends_the_epoch_and_a_new_plan_follows_with_no_p
         job.world.pass(millis(700));
         job.commit(&before);
         let during = job.run();
-        assert_eq!((during.plan, during.absent), (before.1.plan, vec![id(machine)]));
+        assert_eq!((during.plan, during.absent.to_vec()), (before.1.plan, vec![id(machine)]));
         job.world.release_plans();
         job.world.pass(TICK);
         let after = job.run();
@@ -117,7 +117,7 @@ fn a_broken_link_takes_a_machine_only_from_the_steps_that_are_running() {
     job.world.report(OWN, Report::LinkBroke(id(BACKUP)));
     job.commit(&before);
     let after = job.launch().1;
-    assert_eq!((after.plan, after.absent, job.epoch()), (before.1.plan, vec![], epoch));
+    assert_eq!((after.plan, after.absent.to_vec(), job.epoch()), (before.1.plan, vec![], epoch));
 }
 
 #[test]
@@ -143,10 +143,10 @@ fn a_step_that_was_launched_without_a_machine_does_not_count_on_its_return() {
     job.run();
     job.world.pass(TICK);
     let (_, without) = job.launch();
-    assert_eq!(without.absent, [id(BACKUP)]);
+    assert_eq!(*without.absent, [id(BACKUP)]);
     job.world.report(BACKUP, Report::Installed(without.plan));
     let (epoch, (_, with)) = (job.epoch(), job.launch());
-    assert_eq!((with.plan, with.absent), (without.plan, vec![]));
+    assert_eq!((with.plan, with.absent.to_vec()), (without.plan, vec![]));
     job.world.disconnect(OWN);
     assert!(job.epoch() > epoch);
 }
@@ -158,14 +158,14 @@ fn no_epoch_abort_or_save_waits_for_a_laggard() {
     let (epoch, (call, _)) = (job.epoch(), job.launch());
     job.world.send(&mut job.client, Request::Cancel(call));
     let first = job.launch();
-    assert!(job.epoch() > epoch && first.1.absent == [id(OWN)]);
+    assert!(job.epoch() > epoch && *first.1.absent == [id(OWN)]);
     job.world.wake(OWN);
     job.world.agents[BACKUP].stalled = Some(Vec::new());
     job.commit(&first);
     let (spared, (call, aborted)) = (job.launch(), job.launch());
     job.world.send(&mut job.client, Request::Cancel(call));
     let next = job.launch();
-    assert!(job.world.has_aborted(aborted.key) && next.1.absent == [id(BACKUP)]);
+    assert!(job.world.has_aborted(aborted.key) && *next.1.absent == [id(BACKUP)]);
     [spared, next].iter().for_each(|step| job.commit(step));
     let save = job.world.send(&mut job.client, Request::Save);
     assert!(matches!(job.world.reply(&job.client, save), Some(Ok(Reply::Saved(_)))));

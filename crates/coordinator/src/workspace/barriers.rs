@@ -475,7 +475,7 @@ impl Workspace {
             self.unshared.push(connection);
         }
         if has_slots {
-            self.end_epoch(cx, "variables were replaced");
+            self.end_epoch(cx, "a session lost its access");
         }
         self.plans.cancel_unwanted_planning(cx);
         let is_open = |session| self.steps.connection_of(session).is_some();

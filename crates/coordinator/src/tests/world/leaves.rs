@@ -14,7 +14,7 @@ impl World {
         let Outcome::Plan(_, Ok((plan, _)), _) = &mut *planned.outcome else { return planned };
         let cx = &self.coordinator.cx;
         let is_usable = |&machine: &MachineId| {
-            self.agents[machine.index()].is_leaf
+            self.agents.get(machine.index()).is_some_and(|agent| agent.is_leaf)
                 && cx.outage(TaskId { machine, index: 0 }).is_none()
                 && cx.members.cut_from(machine).next().is_none()
         };
