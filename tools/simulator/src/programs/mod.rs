@@ -181,7 +181,7 @@ impl Workspace {
         staged.with_trainer(delayed::build, delayed::meddle, random)
     }
 
-    /// The same as [`Self::with_training`], but its replicas have backups and few owners. Some of its trainers have a check in each replica.
+    /// The same as [`Self::with_training`], but its replicas have backups and few owners.
     pub fn with_backups(&self, random: &mut Random) -> Self {
         use ExchangeForm::{Direct, Flat, Nested, Striped};
         let recipe = |random: &mut Random| {

@@ -41,6 +41,8 @@ pub struct Machine {
     next_tick: Duration,
     downtime: Downtime,
     has_turn_coming: bool,
+    /// The agent's deadline, for which a turn has been posted.
+    alarm: Option<i64>,
     has_worked: bool,
     has_notice: bool,
     mood: mood::Mood,
@@ -94,6 +96,7 @@ impl Machine {
             next_tick: env.now() + delay,
             downtime: Downtime::default(),
             has_turn_coming: false,
+            alarm: None,
             has_worked: false,
             has_notice: false,
             mood: mood::Mood::default(),
@@ -171,8 +174,7 @@ impl Machine {
         for event in std::mem::take(&mut self.mesh.events) {
             match event {
                 MeshEvent::Message(peer, message) => self.agent.peer_said(peer, *message),
-                MeshEvent::Broke(peer) if !self.agent.reports_link_to(peer) => {}
-                MeshEvent::Broke(peer) => self.leader.report(Report::LinkBroke(peer), env),
+                MeshEvent::Broke(peer) => self.agent.link_broke(peer),
             }
         }
         self.threads.advance(env);
@@ -185,6 +187,12 @@ impl Machine {
             let delay = env.delay(env.pace.process);
             env.post(self.me, delay, Signal::Turn);
         }
+        let deadline = self.agent.next_deadline();
+        if let Some(at) = deadline.filter(|_| self.alarm != deadline) {
+            let wait = Duration::from_nanos((at - super::env::clock()).max(0) as u64);
+            env.post(self.me, wait, Signal::Turn);
+        }
+        self.alarm = deadline;
     }
 
     fn hear_task(&mut self, index: u16, signal: TaskSignal, env: &mut Env) {
