@@ -237,6 +237,23 @@ def test_the_process_is_held_to_its_tasks_memory(cluster):
         assert session.read(total) == 1
 
 
+def test_so_are_its_children_and_what_it_takes_between_calls(cluster, tmp_path):
+    hoard = "import time; held = b'x' * (1200 << 20); time.sleep(600)"
+
+    def start(x, is_awaited):
+        child = subprocess.Popen([sys.executable, "-c", f"import time; time.sleep(1); {hoard}"])
+        (tmp_path / "pid").write_text(str(child.pid))
+        return x + (child.wait() if is_awaited else 1)
+
+    with cluster.session("children") as session:
+        step, total = counting(session, start)
+        with pytest.raises(sw.StepFailed, match=r"(?s)its Python process.*memory"):
+            step.run({"x": [0], "how": 1})
+        step.run({"x": [0], "how": 0})
+        signals.await_end(int((tmp_path / "pid").read_text()))
+        assert session.read(total) == 1
+
+
 def test_an_idle_process_gives_its_memory_up_to_another_workspaces():
     def hold(x, mebibytes):
         sys.held = np.ones(mebibytes << 20, "uint8")
@@ -413,24 +430,6 @@ def test_what_cannot_work_is_refused_when_the_graph_is_built():
         sw.op(lambda it, lock=sw._graph.lock.building: it, x, like=x)
     with pytest.raises(sw.GraphError, match="pass large arrays as variables"):
         sw.op(np.ones(4 << 20).dot, x, like=x)
-
-
-def test_a_cluster_that_may_have_other_users_runs_no_code(tmp_path):
-    x = sw.Graph().constant([1.0])
-    with sw.local(1, 1, tls=True) as cluster, cluster.session() as session:
-        with pytest.raises(sw.StepFailed, match="runs no user's code"):
-            session.compile(sw.op(lambda it: (tmp_path / "ran").touch() or it, x, like=x)).run()
-        agent = [
-            "stepwise",
-            "agent",
-            "--compute-tasks=1",
-            f"--python={sys.executable}",
-            f"--join={cluster.address}",
-        ]
-        for flag in f"--credentials={cluster.data}/credentials/node", "--insecure":
-            done = subprocess.run([*agent, flag], capture_output=True, text=True, timeout=60)
-            assert done.returncode and "only for a cluster of one user" in done.stderr
-    assert not os.listdir(tmp_path)
 
 
 def test_a_loop_trains_it_and_an_evaluation_seeds_it_by_the_batch_and_changes_nothing(cluster):

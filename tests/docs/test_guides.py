@@ -25,6 +25,7 @@ from stepwise._local import executable
         "docs/keyed-tables.md",
         "docs/half-precision.md",
         "docs/delay.md",
+        "docs/own-code.md",
         "docs/placement.md",
     ],
 )

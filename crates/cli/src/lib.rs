@@ -102,6 +102,11 @@ pub fn start(arguments: Vec<OsString>) -> ExitCode {
             logs::start_for_probes();
             stepwise_node::run_task(|| mimalloc::collect(true)).map_err(Into::into)
         }
+        Some(command) if command == stepwise_node::SANDBOX_COMMAND => {
+            stepwise_node::run_sandbox(&arguments[2..])
+                .map(|status| std::process::exit(status))
+                .map_err(Into::into)
+        }
         Some(command) if command == process::FORK_COMMAND => process::fork_for_parent(&arguments[2..]),
         _ => parse(arguments).and_then(run),
     };

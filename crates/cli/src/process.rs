@@ -9,6 +9,13 @@ use rustix::fs::Mode;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions, WaitStatus};
 use stepwise_node::{Forks, Invocation};
 
+/// The interpreter of the environment that this executable was installed into, or else a bare name.
+pub fn python() -> anyhow::Result<std::path::PathBuf> {
+    let executable = std::env::current_exe()?;
+    let beside = ["python", "python3"].map(|name| executable.with_file_name(name));
+    Ok(beside.into_iter().find(|path| path.exists()).unwrap_or("python3".into()))
+}
+
 /// The hidden command that runs [`fork_for_parent`].
 pub const FORK_COMMAND: &str = "fork-workers";
 

@@ -85,6 +85,7 @@ struct AgentProcess {
 impl AgentProcess {
     fn start(config: AgentConfig, forks: Forks) -> Result<Self, WorkerError> {
         let (listen, offered_tasks) = (config.check()?, config.offered_tasks()?);
+        let (interpreter, python) = super::python::survey(&config)?.unzip();
         let notice = Notice::new(config.notice, config.ready_file.clone())?;
         let upload_listen = SocketAddr::new(listen.ip(), config.upload_port);
         let AgentConfig { name, join: masters, advertise, tasks, spare, zone, security, read_roots, .. } =
@@ -93,7 +94,7 @@ impl AgentProcess {
         let task_count = tasks.len();
         let memory_bytes = own_memory(&tasks);
         let mut children = Children::new(tasks, read_roots, config.disk, forks, poll.registry())?;
-        children.python = config.python;
+        children.python = interpreter;
         let first_mesh_token = children.end_token();
         let mesh =
             Mesh::bind(listen, security.clone(), poll.registry(), first_mesh_token).map_err(|error| {
@@ -124,6 +125,7 @@ impl AgentProcess {
             workspaces: vec![],
             memo: None,
             can_abort: true,
+            python,
         });
         let resolver = Resolver::new(waker.clone());
         let ringer = waker.clone();

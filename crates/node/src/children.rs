@@ -51,7 +51,7 @@ pub(super) struct Children {
     read_roots: Vec<String>,
     disk: Option<PathBuf>,
     /// The interpreter for users' own code, if tasks may run any. Set it before any is started.
-    pub(super) python: Option<PathBuf>,
+    pub(super) python: Option<stepwise_stages::Interpreter>,
     forks: Forks,
     registry: Registry,
     pool: RegionPool,

@@ -386,6 +386,7 @@ mod tests {
             workspaces,
             memo: None,
             can_abort: true,
+            python: None,
         });
         let link = LeaderLink {
             addresses: watch::Sender::default(),

@@ -23,6 +23,7 @@ mod main_thread;
 mod names;
 mod notice;
 mod pace;
+mod python;
 mod side_links;
 mod stages;
 mod store;
@@ -41,8 +42,10 @@ use std::time::Duration;
 pub use agent::run_agent;
 pub use forks::{Forks, Invocation};
 pub use heap::WorkerHeap;
+pub use python::PythonConfig;
 use stepwise_program::TaskSpec;
 use stepwise_protocol::Incarnation;
+pub use stepwise_stages::{SANDBOX_COMMAND, run_sandbox};
 use stepwise_transport::Security;
 pub use task::run_task;
 
@@ -77,7 +80,7 @@ pub struct AgentConfig {
     /// The folder in which parameter tasks may keep the rows that do not fit in their memory.
     pub disk: Option<PathBuf>,
     /// The interpreter that runs users' own code. With none, no such code runs here.
-    pub python: Option<PathBuf>,
+    pub python: Option<PythonConfig>,
     /// How long it may go on after SIGTERM, to be drained.
     pub notice: Duration,
     /// A file that is to exist from when the machine is ready until it is given notice.
@@ -109,7 +112,6 @@ impl AgentConfig {
         let listen =
             names::look_up(listen).map_err(|error| WorkerError::Config(format!("{listen}: {error}")))?;
         self.security.check_exposure(listen, self.insecure)?;
-        self.python.iter().try_for_each(|python| stages::check_access(self, python))?;
         // Found out here, and not by each task as it starts.
         stepwise_data::Roots::default().allow(&self.read_roots)?;
         Ok(listen)

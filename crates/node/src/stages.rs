@@ -2,29 +2,25 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::os::fd::OwnedFd;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use rustix::event::epoll;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 use stepwise_data::DataError;
 use stepwise_graph::ops::Outputs;
 use stepwise_protocol::WorkspaceId;
-use stepwise_stages::{Fault, Runner};
+use stepwise_stages::{Fault, Interpreter, Runner};
 use stepwise_tensor::TensorError;
 use stepwise_tensor::account::Reservation;
 use stepwise_worker::{BatchId, StageRequest, Task};
 
-use super::{AgentConfig, WorkerError};
-
-/// A task waits this long for a stage's answer, if its last was as quick. To be woken by another thread would take longer.
+/// A task waits this long for a stage's answer, if its last was as quick. To sleep and be woken would take longer.
 const QUICK_CALL: Duration = Duration::from_micros(150);
 /// How often a task measures a Python process that is at work.
 const STAGE_WATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a task measures one that is not, since it may have left threads or children at work.
+const IDLE_STAGE_WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A stage whose step has ended has this long to return before its process is ended. PyTorch takes seconds to start again.
 const ABANDONED_STAGE_GRACE: Duration = Duration::from_secs(2);
 /// A Python process that a signal has kept stopped for this long is ended.
@@ -38,32 +34,22 @@ const MOST_IDLE_STAGE_PROCESSES: usize = 2;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct StageSetup {
     /// With none, it runs no user's code.
-    pub python: Option<PathBuf>,
+    pub python: Option<Interpreter>,
     /// The task's, for errors.
     pub name: String,
 }
 
-/// Rule: a user's code runs under the agent's own account, so only a cluster that admits no other account may run any.
-pub(super) fn check_access(config: &AgentConfig, python: &Path) -> Result<(), WorkerError> {
-    let is_local = |master: &String| super::names::look_up(master).is_ok_and(|it| it.ip().is_loopback());
-    let refusal = if config.security.tls().is_some() || config.insecure || !config.join.iter().all(is_local) {
-        "users' code would run under this agent's account, where it could read the node's key and other users' data. So it is \
-         only for a cluster of one user: at this machine's loopback, without TLS and without --insecure"
-    } else if !python.is_file() {
-        "there is no such file"
-    } else {
-        return Ok(());
-    };
-    Err(WorkerError::Config(format!("--python {}: {refusal}", python.display())))
-}
-
 pub(super) struct Stages {
     setup: StageSetup,
+    /// The task's place on its machine, and its limit.
+    position: usize,
+    memory_bytes: usize,
     /// The cores that the task began with. Its main thread may since keep to one.
-    cores: CpuSet,
-    waker: Waker,
-    /// The processes' sockets, on which a thread waits for the task. It is made with the first process.
-    watch: Option<Arc<OwnedFd>>,
+    cores: Option<CpuSet>,
+    /// It is taken when the first process starts.
+    waker: Option<Waker>,
+    /// Why no code may run, if a sandbox would show the checkpoint store.
+    exposure: Option<String>,
     workspaces: BTreeMap<WorkspaceId, Workspace>,
     has_news: bool,
 }
@@ -81,10 +67,13 @@ struct Process {
     /// Its memory, as its user is charged for it.
     memory: Reservation,
     measured: Instant,
+    /// That of its children and its files, when it was last measured.
+    other_bytes: usize,
     /// When it was last seen to be running, and to be at work for a step that is.
     ran: Instant,
     wanted: Instant,
     is_quick: bool,
+    is_signalling: bool,
 }
 
 struct Call {
@@ -107,9 +96,17 @@ impl From<Fault> for Failure {
 
 impl Stages {
     /// It wakes `waker` whenever a process has answered.
-    pub(super) fn new(setup: StageSetup, waker: Waker) -> io::Result<Self> {
-        let cores = sched_getaffinity(None)?;
-        Ok(Self { setup, cores, waker, watch: None, workspaces: BTreeMap::new(), has_news: false })
+    pub(super) fn new(setup: StageSetup, position: usize, memory_bytes: usize, waker: Waker) -> Self {
+        let (cores, waker, workspaces) = (sched_getaffinity(None).ok(), Some(waker), BTreeMap::new());
+        Self { setup, position, memory_bytes, cores, waker, exposure: None, workspaces, has_news: false }
+    }
+
+    /// A task is told where the store is before it is given any step.
+    pub(super) fn note_store(&mut self, location: &str) {
+        let folder = location.strip_prefix("file://").or((!location.contains("://")).then_some(location));
+        let check =
+            self.setup.python.as_ref().zip(folder).map(|(it, folder)| it.check_hidden(folder.as_ref()));
+        self.exposure = check.and_then(Result::err).map(|error| error.to_string());
     }
 
     pub(super) fn ask(&mut self, request: StageRequest) {
@@ -136,7 +133,9 @@ impl Stages {
     /// How long the task may sleep.
     pub(super) fn delay(&self) -> Option<Duration> {
         let processes = self.workspaces.values().filter_map(|it| it.process.as_ref());
-        processes.map(|it| if it.call.is_some() { STAGE_WATCH_INTERVAL } else { STAGE_IDLE_TIME }).min()
+        processes
+            .map(|it| if it.call.is_some() { STAGE_WATCH_INTERVAL } else { IDLE_STAGE_WATCH_INTERVAL })
+            .min()
     }
 
     /// Takes the answers that have come, begins the next calls, and ends the processes that must be.
@@ -155,7 +154,7 @@ impl Stages {
 
     fn serve(&mut self, workspace: &mut Workspace, task: &mut Task) {
         workspace.waiting.retain(|request| task.charging_reader_of(request.id).is_some());
-        self.collect(&mut workspace.process, task, Duration::ZERO);
+        self.collect(&mut workspace.process, task);
         while workspace.process.as_ref().is_none_or(|it| it.call.is_none())
             && let Some(StageRequest { id, stage, inputs, .. }) = workspace.waiting.pop_front()
         {
@@ -170,8 +169,8 @@ impl Stages {
             match sent {
                 Ok(process) => {
                     (process.ran, process.wanted, process.call) = (call.began, call.began, Some(call));
-                    let patience = if process.is_quick { QUICK_CALL } else { Duration::ZERO };
-                    self.collect(&mut workspace.process, task, patience);
+                    process.await_quick_answer();
+                    self.collect(&mut workspace.process, task);
                 }
                 Err(fault) => {
                     workspace.process.take_if(|_| matches!(fault, Fault::Broken(_)));
@@ -179,29 +178,18 @@ impl Stages {
                 }
             }
         }
-        if let Some((process, watch)) =
-            workspace.process.as_ref().filter(|it| it.call.is_some()).zip(self.watch.as_ref())
-        {
-            // If this fails, the answer is found at the next measurement.
-            let _ = epoll::modify(
-                watch,
-                &process.runner,
-                NO_DATA,
-                epoll::EventFlags::IN | epoll::EventFlags::ONESHOT,
-            );
-        }
-        workspace.process.take_if(|it| it.wanted.elapsed() >= STAGE_IDLE_TIME && it.is_idle());
+        workspace.process.take_if(|it| it.call.is_none() && it.has_outstayed(self.memory_bytes));
     }
 
-    /// Ends a process's call, if it has been answered within this time or cannot be.
-    fn collect(&mut self, held: &mut Option<Process>, task: &mut Task, patience: Duration) {
+    /// Ends a process's call, if it has been answered or cannot be.
+    fn collect(&mut self, held: &mut Option<Process>, task: &mut Task) {
         let Some((process, id)) =
             held.as_mut().and_then(|it| it.call.as_ref().map(|call| call.id).map(|id| (it, id)))
         else {
             return;
         };
         let charging = task.charging_reader_of(id);
-        let mut is_answered = process.is_answered_within(patience);
+        let mut is_answered = process.runner.has_news(Duration::ZERO);
         let mut health = process.check(charging.is_some());
         if matches!(health, Err(Failure::Own(_))) && self.end_idle_beyond(0) {
             health = Ok(false);
@@ -235,33 +223,60 @@ impl Stages {
     }
 
     fn start(&mut self) -> Result<Process, Fault> {
-        let Some(python) = &self.setup.python else {
-            let refusal = "this machine runs no user's code. That takes an agent with --python, on a cluster of one user";
-            return Err(TensorError::Invalid(refusal.into()).into());
+        let (Some(python), None) = (&self.setup.python, &self.exposure) else {
+            let refusal = self.exposure.as_deref().unwrap_or("its agent has no --python");
+            return Err(TensorError::Invalid(format!("this machine runs no user's code: {refusal}")).into());
         };
-        let runner = Runner::start(python)?;
+        self.waker.take().map_or(Ok(()), wake_at_news)?;
+        // A child begins with the cores of the thread that starts it. If any of this fails, it is merely slower.
+        let own = sched_getaffinity(None).ok();
+        let _ = self.cores.map(|cores| sched_setaffinity(None, &cores));
+        let runner = Runner::start(python, self.position);
+        let _ = own.map(|cores| sched_setaffinity(None, &cores));
         self.end_idle_beyond(MOST_IDLE_STAGE_PROCESSES);
-        // If this fails, it is merely slower.
-        let _ = sched_setaffinity(Some(runner.id()), &self.cores);
-        let watch = self.watch.take().map_or_else(|| start_watch(self.waker.clone()), Ok)?;
-        epoll::add(self.watch.insert(watch), &runner, NO_DATA, epoll::EventFlags::ONESHOT)
-            .map_err(io::Error::from)?;
-        let (now, memory) = (Instant::now(), Reservation::default());
-        Ok(Process { runner, call: None, memory, measured: now, ran: now, wanted: now, is_quick: false })
+        let now = Instant::now();
+        Ok(Process {
+            runner: runner?,
+            call: None,
+            memory: Reservation::default(),
+            measured: now,
+            other_bytes: 0,
+            ran: now,
+            wanted: now,
+            is_quick: false,
+            is_signalling: false,
+        })
     }
 }
 
 impl Process {
-    /// It does not sleep, since to wake an idle core takes as long as a quick call.
-    fn is_answered_within(&self, patience: Duration) -> bool {
-        let began = Instant::now();
-        while !self.runner.has_news(Duration::ZERO) {
-            if began.elapsed() >= patience {
-                return false;
-            }
+    /// It does not sleep, since to wake an idle core takes as long as a quick call. An answer that takes longer wakes the task.
+    fn await_quick_answer(&mut self) {
+        let (began, mut is_answered) = (Instant::now(), false);
+        while self.is_quick && !is_answered && began.elapsed() < QUICK_CALL {
             std::thread::yield_now();
+            is_answered = self.runner.has_news(Duration::ZERO);
         }
-        true
+        // If this fails, the answer is found at the next measurement.
+        if self.is_signalling == is_answered && self.runner.signal_news(!is_answered).is_ok() {
+            self.is_signalling = !is_answered;
+        }
+    }
+
+    /// Whether it has been idle for long, or has grown beyond the task's whole limit between calls.
+    fn has_outstayed(&mut self, memory_bytes: usize) -> bool {
+        self.measured.elapsed() >= IDLE_STAGE_WATCH_INTERVAL
+            && (self.measure().0 > memory_bytes || self.wanted.elapsed() >= STAGE_IDLE_TIME && self.is_idle())
+    }
+
+    /// Its memory, of which its children's counts only once it has been seen twice.
+    fn measure(&mut self) -> (usize, stepwise_stages::Usage) {
+        let usage = self.runner.usage();
+        self.measured = Instant::now();
+        (
+            usage.bytes + std::mem::replace(&mut self.other_bytes, usage.other_bytes).min(usage.other_bytes),
+            usage,
+        )
     }
 
     fn is_idle(&mut self) -> bool {
@@ -275,32 +290,23 @@ impl Process {
         if now - self.measured < STAGE_WATCH_INTERVAL {
             return Ok(false);
         }
-        let usage = self.runner.usage();
-        (self.measured, self.ran) = (now, if usage.is_stopped { self.ran } else { now });
+        let (bytes, usage) = self.measure();
+        self.ran = if usage.is_stopped { self.ran } else { now };
         if now - self.wanted >= ABANDONED_STAGE_GRACE || now - self.ran >= STOPPED_STAGE_GRACE {
             return Err(Failure::Passing("its Python process had been stopped, and was ended".into()));
         }
-        self.memory.shrink_to(usage.bytes + usage.bytes / 8);
+        self.memory.shrink_to(bytes + bytes / 8);
         if is_wanted {
             let place = |error: TensorError| TensorError::Inside("its Python process".into(), error.into());
-            self.memory.grow_to(usage.bytes).map_err(|error| Fault::from(place(error)))?;
+            self.memory.grow_to(bytes).map_err(|error| Fault::from(place(error)))?;
         }
         Ok(usage.has_ended)
     }
 }
 
-const NO_DATA: epoll::EventData = epoll::EventData::new_u64(0);
-
-/// A set of sockets, and a thread that wakes the task for each of their events.
-fn start_watch(waker: Waker) -> io::Result<Arc<OwnedFd>> {
-    let watch = Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?);
-    let shared = watch.clone();
-    let relay = move || {
-        let mut events = [std::mem::MaybeUninit::uninit(); 4];
-        while rustix::io::retry_on_intr(|| epoll::wait(&shared, &mut events, None).map(drop)).is_ok() {
-            waker.wake_by_ref();
-        }
-    };
-    std::thread::Builder::new().name("stages".into()).stack_size(64 << 10).spawn(relay)?;
-    Ok(watch)
+/// A signal reaches the task itself, where a thread that watched the sockets would have to be woken first.
+#[allow(unsafe_code)]
+fn wake_at_news(waker: Waker) -> io::Result<()> {
+    // SAFETY: a task's waker only changes atomic words and wakes a futex.
+    unsafe { signal_hook::low_level::register(libc::SIGIO, move || waker.wake_by_ref()) }.map(drop)
 }

@@ -191,7 +191,7 @@ impl TaskProcess {
                 .isolating_users(memory_bytes, spawner),
             store: StoreThreads::new(waker.clone(), setup.memory_bytes),
             data: DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?, waker.clone()),
-            stages: Stages::new(setup.stages.clone(), waker.clone())?,
+            stages: Stages::new(setup.stages.clone(), index, memory_bytes, waker.clone()),
             signals,
             segment: pool.segment().clone(),
             channel: Channel::to_agent(pool, setup.channel),
@@ -386,7 +386,10 @@ impl TaskProcess {
             }
             TaskOutput::Bulk(transfer) => self.bulk.push(*transfer),
             TaskOutput::Stop(why) => return Err(io::Error::other(why)),
-            TaskOutput::UseStore(location) => self.store.locate(location),
+            TaskOutput::UseStore(location) => {
+                self.stages.note_store(&location);
+                self.store.locate(location)
+            }
             TaskOutput::ExpectStore(identity) => self.store.expect(identity),
             TaskOutput::ShareStore(share) => self.store.share(share),
             TaskOutput::WritePart(id, name, piece) => {

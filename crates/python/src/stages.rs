@@ -1,13 +1,13 @@
 //! Runs the user's own code for the serial interpreter, in such a process as a task would give it.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use stepwise_graph::ops::{Outputs, Stage};
 use stepwise_graph::serial::StageRunner;
-use stepwise_stages::{Fault, Runner};
+use stepwise_stages::{Fault, Interpreter, Runner};
 use stepwise_tensor::{Tensor, TensorError};
 
 /// How often the serial interpreter looks at whether a stage is to be stopped.
@@ -15,7 +15,7 @@ const STOP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The process is started at the first call, and again after it has ended.
 pub(crate) fn runner(python: PathBuf) -> Arc<StageRunner> {
-    let held = Mutex::new(None);
+    let (held, python) = (Mutex::new(None), Interpreter::trusted(python));
     Arc::new(move |stage, inputs, stop| {
         let mut held = held.lock().unwrap_or_else(PoisonError::into_inner);
         call(&mut held, &python, stage, inputs, stop).map_err(|fault| {
@@ -27,7 +27,7 @@ pub(crate) fn runner(python: PathBuf) -> Arc<StageRunner> {
 
 fn call(
     held: &mut Option<Runner>,
-    python: &Path,
+    python: &Interpreter,
     stage: &Stage,
     inputs: Vec<Tensor>,
     stop: &AtomicBool,
@@ -36,7 +36,7 @@ fn call(
         || if stop.load(Ordering::Relaxed) { Err(Fault::Broken("was stopped".into())) } else { Ok(()) };
     check_stop()?;
     let living = held.take().filter(|runner| !runner.has_news(Duration::ZERO));
-    let runner = held.insert(living.map_or_else(|| Runner::start(python), Ok)?);
+    let runner = held.insert(living.map_or_else(|| Runner::start(python, 0), Ok)?);
     runner.send(stage, inputs)?;
     while !runner.has_news(STOP_INTERVAL) && !runner.usage().has_ended {
         check_stop()?;

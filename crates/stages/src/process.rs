@@ -1,70 +1,52 @@
-//! One life of a stage's process: starting it, watching it and ending it, with all that it has started.
+//! One life of a stage's process: starting it and ending it, with all that it has started.
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::process::CommandExt;
-use std::path::Path;
-use std::process::{Child, Command};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, ExitStatus};
 
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use crate::mailbox::Mailbox;
+use crate::sandbox::SIGNALLED;
+use crate::{Interpreter, Usage};
 
-/// A task stands for one core, and a sum's bits may depend on the number of threads or on the order of a set.
-const ENVIRONMENT: [(&str, &str); 4] = [
-    ("OMP_NUM_THREADS", "1"),
-    ("MKL_NUM_THREADS", "1"),
-    ("OPENBLAS_NUM_THREADS", "1"),
-    ("PYTHONHASHSEED", "0"),
-];
-
-/// What the system says of a process.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Usage {
-    /// The memory that it has, apart from the pages of files.
-    pub bytes: usize,
-    /// Whether a signal has stopped it.
-    pub is_stopped: bool,
-    /// Whether it has ended. A child of its own may still hold its socket open.
-    pub has_ended: bool,
-}
+/// Rises with each change to calls or answers, since the package may be upgraded under an agent that is running.
+const CALLS_VERSION: &str = "2";
 
 pub(crate) struct Process {
     pub mailbox: Mailbox,
-    pub id: Pid,
+    id: Pid,
+    is_sandbox: bool,
     /// `None` once it has been reaped, when its id may become another's.
     child: Option<Child>,
 }
 
 impl Process {
-    pub fn start(python: &Path) -> io::Result<Self> {
-        let (mailbox, theirs) = Mailbox::pair()?;
+    /// `position` is its task's among those of the machine.
+    pub fn start(python: &Interpreter, position: usize) -> io::Result<Self> {
+        let ((mailbox, socket, memory), is_sandbox) = (Mailbox::new()?, python.sandbox.is_some());
+        let parent = if is_sandbox { 1 } else { std::process::id() };
         // A hook between fork and exec would have the child run on a task's heap, which is in shared memory.
-        let child = Command::new(python)
-            .args(["-m", "stepwise._stages.serve", &std::process::id().to_string()])
-            .envs(ENVIRONMENT)
-            .stdin(OwnedFd::from(theirs.socket))
-            .stdout(theirs.memory)
+        let child = python
+            .command(&["-m", "stepwise._stages.serve", &parent.to_string(), CALLS_VERSION])
+            .env("STEPWISE_TASK_POSITION", position.to_string())
+            .stdin(OwnedFd::from(socket))
+            .stdout(memory)
             .process_group(0)
             .spawn()?;
-        Ok(Self { mailbox, id: Pid::from_child(&child), child: Some(child) })
+        Ok(Self { mailbox, id: Pid::from_child(&child), is_sandbox, child: Some(child) })
     }
 
     pub fn usage(&self) -> Usage {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.id)).unwrap_or_default();
-        let field = |name| status.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next());
-        let kibibytes = |name| field(name).and_then(|it| it.parse::<usize>().ok()).unwrap_or(0);
-        Usage {
-            bytes: (kibibytes("RssAnon:") + kibibytes("RssShmem:")) << 10,
-            is_stopped: field("State:") == Some("T"),
-            has_ended: field("State:") == Some("Z"),
-        }
+        Usage::of(self.id, self.is_sandbox)
     }
 
     /// Says how it ended, once it has closed its socket.
     pub fn reap(&mut self) -> String {
-        let status = self.kill().and_then(|mut child| child.wait().ok());
-        status.map_or("ended".into(), |status| format!("ended with {status}"))
+        let Some(status) = self.kill().and_then(|mut child| child.wait().ok()) else { return "ended".into() };
+        let signal = status.code().map(|it| it - SIGNALLED).filter(|&it| self.is_sandbox && it > 0);
+        format!("ended with {}", signal.map_or(status, ExitStatus::from_raw))
     }
 
     fn kill(&mut self) -> Option<Child> {

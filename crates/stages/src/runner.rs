@@ -1,19 +1,17 @@
 //! The calls of one process, one at a time, and the code and the tapes that it holds.
 
-use std::collections::BTreeSet;
-use std::os::fd::{AsFd, BorrowedFd};
-use std::path::Path;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use stepwise_graph::TensorType;
 use stepwise_graph::ops::{Outputs, Pass, Stage};
-use stepwise_tensor::{DType, Tensor, TensorError, mismatch};
+use stepwise_tensor::{DType, Shape, Tensor, TensorError, mismatch};
+use twox_hash::XxHash3_128;
 
 use crate::mailbox::Placed;
 use crate::process::Process;
-use crate::{Fault, Usage};
+use crate::{Fault, Interpreter, Usage};
 
 /// A stage's process keeps so many pieces of code loaded, and then begins again with none.
 const MOST_LOADED: usize = 256;
@@ -24,7 +22,8 @@ const HASH_BYTES: usize = 64;
 struct Request<'a> {
     #[serde(flatten)]
     call: Call<'a>,
-    tensors: Vec<Placed<DType>>,
+    /// A kept argument is left out if it is what it was at the last call of the code.
+    tensors: Vec<Option<Placed<DType>>>,
     /// The tapes that nothing will use again.
     forget: Vec<i64>,
 }
@@ -60,14 +59,17 @@ enum Answer {
 /// A call that has been sent.
 struct Pending {
     expected: Vec<TensorType>,
-    digest: Option<String>,
+    code: Option<(String, Kept)>,
     tape: Option<Tensor>,
 }
+
+/// What tells the contents of a code's kept arguments, by their positions.
+type Kept = BTreeMap<usize, (DType, Shape, u128)>;
 
 /// A Python process, which ends when this is dropped. Drop it after [`Fault::Broken`].
 pub struct Runner {
     process: Process,
-    loaded: BTreeSet<String>,
+    loaded: BTreeMap<String, Kept>,
     /// A clone of each tape that it has given out. One that has no other clone left is dead, however its step ended.
     tapes: Vec<Tensor>,
     calls: i64,
@@ -75,12 +77,12 @@ pub struct Runner {
 }
 
 impl Runner {
-    /// Starts one with this interpreter, without waiting for it. It ends with the calling thread at the latest.
-    pub fn start(python: &Path) -> Result<Self, Fault> {
-        let process = Process::start(python).map_err(|error| {
-            Fault::Broken(format!("cannot be started from {}: {error}", python.display()))
+    /// Starts one for the task at this position on its machine, without waiting for it. It ends with the calling thread at the latest.
+    pub fn start(python: &Interpreter, position: usize) -> Result<Self, Fault> {
+        let process = Process::start(python, position).map_err(|error| {
+            Fault::Broken(format!("cannot be started from {}: {error}", python.path().display()))
         })?;
-        Ok(Self { process, loaded: BTreeSet::new(), tapes: Vec::new(), calls: 0, pending: None })
+        Ok(Self { process, loaded: BTreeMap::new(), tapes: Vec::new(), calls: 0, pending: None })
     }
 
     /// Begins a call. The inputs must have the types that the stage's shape rule took.
@@ -90,17 +92,26 @@ impl Runner {
         let Some((lengths, [seed_or_tape, arguments @ ..])) = inputs.split_at_mut_checked(first) else {
             return Err(mismatch!("the plan gave it too few inputs").into());
         };
-        let mut pending = Pending { expected: stage.expected(lengths)?, digest: None, tape: None };
+        let mut pending = Pending { expected: stage.expected(lengths)?, code: None, tape: None };
+        let mut is_sent = vec![true; arguments.len()];
         let number = stepwise_tensor::kernels::integer_scalar(seed_or_tape)?;
         self.calls += 1;
         let call = match &stage.pass {
-            Pass::Forward { code, differentiable, .. } => {
+            Pass::Forward { code, differentiable, kept, .. } => {
                 // The operation's own digest is the same for code in other files, which may behave otherwise.
                 let digest = &code[..code.floor_char_boundary(HASH_BYTES)];
-                let is_new = !self.loaded.contains(digest);
+                // Only an answer with results brings it back, since a call that fails may have changed what is kept.
+                let before = self.loaded.remove(digest);
+                let is_new = before.is_none();
                 let unload = is_new && self.loaded.len() >= MOST_LOADED;
-                self.loaded.retain(|_| !unload);
-                pending.digest = is_new.then(|| digest.into());
+                self.loaded.retain(|_, _| !unload);
+                let contents = |x: &Tensor| (x.dtype(), x.shape().into(), XxHash3_128::oneshot(x.bytes()));
+                let now: Kept =
+                    kept.iter().filter_map(|&at| Some((at, contents(arguments.get(at)?)))).collect();
+                for (at, contents) in &now {
+                    is_sent[*at] = before.as_ref().and_then(|it| it.get(at)) != Some(contents);
+                }
+                pending.code = Some((digest.into(), now));
                 pending.tape = stage.gives_tape().then(|| Tensor::scalar(self.calls));
                 let (code, tape) = (is_new.then_some(&**code), self.calls);
                 Call::Forward { digest, code, unload, seed: number, differentiable, tape }
@@ -111,7 +122,8 @@ impl Runner {
         };
         let dead = self.tapes.extract_if(.., |tape| tape.is_exclusive());
         let forget = dead.map(|tape| tape.values::<i64>()[0]).collect();
-        self.process.mailbox.send(arguments, |tensors| Request { call, tensors, forget })?;
+        let sent = arguments.iter().zip(is_sent).map(|(x, is_sent)| is_sent.then_some(x));
+        self.process.mailbox.send(sent, |tensors| Request { call, tensors, forget })?;
         self.pending = Some(pending);
         Ok(())
     }
@@ -132,9 +144,13 @@ impl Runner {
 
     /// Ends the call, once it [has news](Self::has_news) or the process has ended.
     pub fn receive(&mut self) -> Result<Outputs, Fault> {
-        let Pending { expected, digest, tape } = self.pending.take().expect("a call has been sent");
+        let Pending { expected, code, tape } = self.pending.take().expect("a call has been sent");
         let answer = self.process.mailbox.receive().map_err(|_| Fault::Broken(self.process.reap()))?;
-        self.loaded.extend(digest.filter(|_| !matches!(answer, Answer::Unloadable(_))));
+        match answer {
+            Answer::Results(_) => self.loaded.extend(code),
+            Answer::Raised(_) => self.loaded.extend(code.map(|(digest, _)| (digest, Kept::new()))),
+            Answer::Unloadable(_) => {}
+        }
         self.tapes.extend(tape.clone());
         let results = match answer {
             Answer::Results(results) if results.len() == expected.len() => results,
@@ -162,15 +178,8 @@ impl Runner {
         self.process.usage()
     }
 
-    /// The process's id.
-    pub fn id(&self) -> Pid {
-        self.process.id
-    }
-}
-
-/// It is readable whenever the runner has news.
-impl AsFd for Runner {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.process.mailbox.socket.as_fd()
+    /// Has the calling process sent `SIGIO` whenever this has news, or no longer.
+    pub fn signal_news(&self, is_wanted: bool) -> std::io::Result<()> {
+        self.process.mailbox.signal_news(is_wanted)
     }
 }

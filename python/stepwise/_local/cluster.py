@@ -44,6 +44,7 @@ def local(
     store: Folder | None = None,
     read_roots: Folder | Sequence[Folder] = (),
     disk: Folder | None = None,
+    python: Folder | None = None,
     shard_grace: float | None = None,
     parameter_memory: Memory = None,
     compute_memory: Memory = None,
@@ -65,6 +66,8 @@ def local(
         store: Where checkpoints go instead: a folder, or an `s3://` URL. `data` remembers it.
         read_roots: The folders and `s3://` URLs under which `sw.data` may read.
         disk: A folder where parameter tasks keep the rows that do not fit in their memory.
+        python: An interpreter for every user's own code, in a sandbox under TLS. By default this one runs
+            only yours.
         shard_grace: The seconds that a shard may be unreachable before its workspace rolls back.
         parameter_memory: Each parameter task's limit, in bytes or like "4GiB". Here and below, a list is
             cycled through.
@@ -81,7 +84,8 @@ def local(
         "zones": zones,
         "store": store,
         "disk": disk,
-        "python": sys.executable or None,
+        "python": python,
+        "own-python": sys.executable or None,
         "shard-grace": shard_grace,
         "parameter-memory": parameter_memory,
         "compute-memory": compute_memory,

@@ -99,12 +99,20 @@ def add_stage(
     differentiable: Sequence[int],
     results: Sequence[Result],
     is_deterministic: bool,
+    kept: Sequence[int] = (),
 ) -> list[Tensor]:
-    """Gives its results. Only the arguments at the `differentiable` positions have gradients."""
+    """Gives its results. The arguments at the `differentiable` positions have gradients, and those at the
+    `kept` ones are given to the code only when they have changed.
+    """
     if conditions.in_loop.get() or watchers.get():
         raise graph_error(name, "your own code cannot run inside a branch or a loop: put that in the code")
     seeds = next((it for it in graph._implied if isinstance(it, _Seeds)), None) or _Seeds(graph)
-    forward = {"code": code.text, "digest": code.digest, "differentiable": list(differentiable)}
+    forward: dict[str, Any] = {
+        "code": code.text,
+        "digest": code.digest,
+        "differentiable": list(differentiable),
+    }
+    forward |= {"kept": list(kept), "packages": code.packages}
     stage = {
         "name": name[:100],
         "pass": {"forward": forward},

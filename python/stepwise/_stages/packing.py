@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import functools
 import hashlib
 import importlib
 import io
@@ -14,13 +15,15 @@ import marshal
 import pickle
 import sys
 import types
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 import cloudpickle
 import numpy as np
 
 from stepwise._graph.lock import building
+from stepwise._stages.survey import installed
 
 Backward = Callable[[Mapping[int, np.ndarray], bool], Sequence[Any]]
 """From the gradients of some results, by their positions, to that of each argument that has one. It is told
@@ -37,9 +40,9 @@ class Code(Protocol):
     """What a stage's process runs."""
 
     def forward(
-        self, arguments: Sequence[np.ndarray], differentiable: Sequence[int], seed: int
+        self, arguments: Sequence[Any], differentiable: Sequence[int], seed: int
     ) -> tuple[Sequence[Any], Backward]:
-        """The arguments are read-only, and last only until it returns."""
+        """The arrays are read-only, and last until it returns. A kept one is None unless it has changed."""
 
 
 class Packed(NamedTuple):
@@ -49,15 +52,21 @@ class Packed(NamedTuple):
     """It begins with a hash of the rest, by which a process knows what it has loaded."""
     digest: str
     """The same in each run of a program, wherever its files and lines are, since keys are bound to it."""
+    packages: dict[str, str]
+    """What an agent's survey must show. Its process checks the rest, as it loads the code."""
 
 
 def pack(code: Code, reducer: Reducer = lambda _: NotImplemented, imports: Iterable[str] = ()) -> Packed:
     """`imports` are packages that it needs for what importing them does, though it does not name them."""
-    pickler = _Pickler(reducer)
-    body, meaning = pickler.dumps(code), _Meaning(reducer).dumps(code)
+    own = installed()
+    pickler = _Pickler(reducer, own)
+    body, meaning = pickler.dumps(code), _Meaning(reducer, own).dumps(code)
     versions = {name: _version_of(name) for name in sorted({*pickler.packages, *imports})}
     text = base64.b64encode(pickle.dumps((sys.version_info[:2], versions, body)))
-    return Packed(hashlib.sha256(text).hexdigest() + text.decode(), hashlib.sha256(meaning).hexdigest())
+    packages = {name: own[name] for name in ("python", *versions) if name in own} | {"stepwise": ""}
+    return Packed(
+        hashlib.sha256(text).hexdigest() + text.decode(), hashlib.sha256(meaning).hexdigest(), packages
+    )
 
 
 def unpack(text: str) -> Code:
@@ -82,9 +91,16 @@ def _is_users(module: types.ModuleType) -> bool:
     return file.endswith(".py") and "-packages" not in file and not is_ours_or_standard
 
 
+@functools.cache
+def _is_beside_metadata(package: str) -> bool:
+    """So it is after `pip install --target`, and not if a user's own file only has a package's name."""
+    file = Path(getattr(sys.modules.get(package), "__file__", None) or "/")
+    return any((file.parent.parent if file.stem == "__init__" else file.parent).glob("*.dist-info"))
+
+
 class _Pickler(cloudpickle.Pickler):
-    def __init__(self, reducer: Reducer) -> None:
-        self._file, self._reducer = io.BytesIO(), reducer
+    def __init__(self, reducer: Reducer, installed: Container[str]) -> None:
+        self._file, self._reducer, self._installed = io.BytesIO(), reducer, installed
         super().__init__(self._file)
         self.packages: set[str] = set()
         """Those that it has named. Stepwise is left out, so that machines can be upgraded under a loop."""
@@ -117,7 +133,7 @@ class _Pickler(cloudpickle.Pickler):
         module, package = sys.modules.get(name), name.partition(".")[0]
         if module is None or package in ("__main__", "cloudpickle", "stepwise", *sys.stdlib_module_names):
             return
-        if not _is_users(module):
+        if not _is_users(module) or (package in self._installed and _is_beside_metadata(package)):
             self.packages.add(package)
         elif name not in cloudpickle.list_registry_pickle_by_value():
             self._by_value.enter_context(_by_value(module))

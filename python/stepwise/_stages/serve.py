@@ -12,9 +12,11 @@ import json
 import mmap
 import os
 import random
+import select
 import signal
 import struct
 import sys
+import time
 import traceback
 from collections.abc import Sequence
 from pathlib import Path
@@ -25,9 +27,12 @@ import numpy as np
 from stepwise._graph.dtypes import NAMES
 from stepwise._stages.packing import Backward, Code, unpack
 
+_CALLS_VERSION = "2"
 _WORDS = struct.Struct("<QQ")
 _ALIGNMENT_BYTES = 64
-_SET_PARENT_DEATH_SIGNAL = 1
+_SET_PARENT_DEATH_SIGNAL, _SET_CHILD_SUBREAPER = 1, 36
+_EAGER_SECONDS = 200e-6
+"""It stays awake this long for a call, if the last came as soon. To wake an idle core takes about as long."""
 # The leader keeps the first 4,096 bytes of a failure, and the end of a traceback matters most.
 _TRACEBACK_BYTES = 3500
 
@@ -42,15 +47,21 @@ class _Mailbox:
         os.dup2(2, 1)
         sys.stdout = sys.stderr
         self._memory = self._readable = memoryview(b"")
+        self._news, self._is_eager = select.poll(), False
+        self._news.register(self._socket, select.POLLIN)
 
-    def receive(self) -> tuple[dict[str, Any], list[np.ndarray]] | None:
+    def receive(self) -> tuple[dict[str, Any], list[Any]] | None:
         """A call and its tensors, unless the other side has gone."""
+        deadline = time.perf_counter() + _EAGER_SECONDS
+        while self._is_eager and time.perf_counter() < deadline and not self._news.poll(0):
+            os.sched_yield()
         if not (words := os.read(self._socket, _WORDS.size)):
             return None
+        self._is_eager = time.perf_counter() < deadline + _EAGER_SECONDS
         start, length = _WORDS.unpack(words)
         self._reach(start + length)
         call = json.loads(str(self._memory[start : start + length], "utf-8"))
-        return call, [np.ndarray(shape, dtype, self._readable, at) for dtype, shape, at in call["tensors"]]
+        return call, [it and np.ndarray(it[1], it[0], self._readable, it[2]) for it in call["tensors"]]
 
     def place(self, arrays: Sequence[np.ndarray]) -> tuple[list[Any], int]:
         """Writes over the call's tensors. Gives where each array is, and where the last ends."""
@@ -106,7 +117,7 @@ class _Server:
             else:
                 self._mailbox.send({"results": places}, end)
 
-    def _forward(self, call: dict[str, Any], arguments: list[np.ndarray]) -> Sequence[Any]:
+    def _forward(self, call: dict[str, Any], arguments: list[Any]) -> Sequence[Any]:
         _seed(call["seed"])
         results, backward = self._loaded[call["digest"]].forward(
             arguments, call["differentiable"], call["seed"]
@@ -138,8 +149,12 @@ def _describe(error: BaseException) -> str:
     return "it raised an exception\n" + text[-_TRACEBACK_BYTES:].decode(errors="ignore")
 
 
-def main(parent: int) -> None:
+def main(parent: int, version: str) -> None:
+    if version != _CALLS_VERSION:
+        sys.exit("this interpreter has another release of Stepwise than the agent: restart or upgrade that")
     ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
+    # Its task finds the memory of its descendants through their parents.
+    ctypes.CDLL(None).prctl(_SET_CHILD_SUBREAPER, 1)
     # systemd and Slurm signal every process, and the task needs this one until it is drained.
     signal.signal(signal.SIGTERM, lambda *_: None)
     # If the machine runs out of memory, this must go before any task that holds shards.
@@ -150,4 +165,4 @@ def main(parent: int) -> None:
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]))
+    main(int(sys.argv[1]), sys.argv[2])

@@ -10,6 +10,7 @@ import getpass
 import os
 import re
 import shutil
+import sys
 import threading
 import time
 import weakref
@@ -193,7 +194,8 @@ class LaunchedCluster:
 
     def _agent_command(self, machine: Machine, place: Place) -> list[str]:
         where = f"--listen={listen_host(place.address)}:0", f"--advertise={bracketed(place.address)}"
-        return self._command("agent", f"--join={self.address}", *where, *machine.flags)
+        python = f"--python-for={self.credentials.name}={sys.executable}"
+        return self._command("agent", f"--join={self.address}", *where, python, *machine.flags)
 
     def _nodes(self) -> list[Node]:
         return [*self._masters, *self._agents.values()]

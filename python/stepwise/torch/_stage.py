@@ -48,7 +48,7 @@ def stage(
         module: It is sent without its weights, and is never changed.
         example_inputs: As for `sw.torch.load`. A copy of the module runs on them, to show what it returns.
         graph: Where the variables go.
-        device: Where each worker runs it.
+        device: Where each worker runs it. With "cuda", a machine's tasks take its GPUs in turn.
         deterministic: Says that it gives the same bits on every machine, so that a plan may run it twice.
         init: As for `sw.torch.load`.
         prefix: Goes before each variable's name.
@@ -66,6 +66,8 @@ class _Form(NamedTuple):
     results: list[Result]
     changed: list[str]
     """The buffers whose new values follow the results."""
+    kept: list[int]
+    """The positions of the parameters that it left alone, which can stay with the workers' copies."""
 
 
 class Stage(Model):
@@ -141,7 +143,7 @@ class Stage(Model):
         results = [*form.results, *(Result(it.shape, it.dtype) for it in buffers)]
         first = len(self.graph._nodes.native)
         outputs = add_stage(
-            self.graph, self._name, code, operands, differentiable, results, self._is_deterministic
+            self.graph, self._name, code, operands, differentiable, results, self._is_deterministic, form.kept
         )
         for variable in weights if has_gradient else ():
             variable._note_use(first, len(self.graph._nodes.native))
@@ -218,6 +220,7 @@ class Stage(Model):
         outputs: list[torch.Tensor] = []
         try:
             twin = copy.deepcopy(self._module, {id(it): it for it in OPDEFS.values()}).to(device)
+            versions = {name: (it, it._version) for name, it in twin.named_parameters(remove_duplicate=False)}
             with torch.random.fork_rng(devices=[]), torch.compiler.set_stance("force_eager"):
                 returned = call_module(twin, arguments, [it.to(device) for it in examples])
         except Exception as error:
@@ -251,14 +254,25 @@ class Stage(Model):
             )
             for x in outputs
         ]
-        return _Form(structure, results, changed)
+        untouched = {name for name, (it, version) in versions.items() if it._version == version}
+        return _Form(
+            structure, results, changed, [at for at, it in enumerate(self._weights) if it in untouched]
+        )
 
     def _pack(self, arguments: Any, form: _Form) -> Packed:
         from stepwise._stages.packing import pack
         from stepwise.torch._staged import StagedModule, reducer
 
         weights = {name: it.tensor for name, it in self._weights.items()}
-        code = StagedModule(self._module, weights, arguments, form.structure, form.changed, self._device)
+        code = StagedModule(
+            self._module,
+            weights,
+            arguments,
+            form.structure,
+            form.changed,
+            self._device,
+            dict.fromkeys(form.kept),
+        )
         try:
             return pack(code, reducer(weights.values(), self._device), sys.modules.keys() & {"fbgemm_gpu"})
         except Exception as error:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import inspect
+import os
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -34,11 +35,16 @@ class StagedModule(NamedTuple):
     results: Any
     changed: list[str]
     device: str
+    kept: dict[int, Any]
+    """The values of parameters at the last call, on the device, by their positions."""
 
     def forward(
-        self, arguments: Sequence[np.ndarray], differentiable: Sequence[int], seed: int
+        self, arguments: Sequence[Any], differentiable: Sequence[int], seed: int
     ) -> tuple[Sequence[Any], Backward]:
-        count, tensors = len(self.weights), list(map(self._tensor, arguments))
+        _take_device(self.device)
+        tensors = [self.kept[at] if x is None else self._tensor(x) for at, x in enumerate(arguments)]
+        self.kept.update({at: tensors[at] for at in self.kept})
+        count = len(self.weights)
         leaves = [*self.weights.values(), *tensors[count:]]
         for at in differentiable:
             leaves[at].requires_grad_()
@@ -72,7 +78,7 @@ class StagedModule(NamedTuple):
         return [*map(to_array, outputs), *(to_array(after[name]) for name in self.changed)], backward
 
     def _tensor(self, x: np.ndarray) -> torch.Tensor:
-        return torch.from_numpy(x.copy()).to(self.device)
+        return torch.tensor(x, device=self.device)
 
     def _begin(self, values: Sequence[torch.Tensor], seed: int) -> None:
         for weight, value in zip(self.weights.values(), values, strict=True):
@@ -91,9 +97,12 @@ class StagedModule(NamedTuple):
             raise TypeError(
                 f"it gave {structure}, and for the example {self.results}. Give numbers as tensors"
             )
-        for (name, x), before, version in zip(self.weights.items(), arguments, versions, strict=False):
+        for at, ((name, x), version) in enumerate(zip(self.weights.items(), versions, strict=True)):
             may_differ = name not in self.changed and (x._version != version or name in buffers)
-            if may_differ and not np.array_equal(to_array(buffers.get(name, x)), before, equal_nan=True):
+            if may_differ and (
+                at in self.kept
+                or not np.array_equal(to_array(buffers.get(name, x)), arguments[at], equal_nan=True)
+            ):
                 raise ValueError(f"it changed {name!r}, which only a buffer in training mode may do")
 
 
@@ -128,12 +137,21 @@ def reducer(weights: Collection[torch.Tensor], device: str) -> Reducer:
     return reduce
 
 
+@functools.cache
+def _take_device(device: str) -> None:
+    """With as many compute tasks as GPUs, each has its own."""
+    if device == "cuda":
+        torch.cuda.set_device(int(os.environ["STEPWISE_TASK_POSITION"]) % max(torch.cuda.device_count(), 1))
+
+
 def _weight(dtype: torch.dtype, device: str, is_parameter: bool, requires_grad: bool) -> torch.Tensor:
+    _take_device(device)
     empty = torch.empty(0, dtype=dtype, device=device)
     return torch.nn.Parameter(empty, requires_grad) if is_parameter else empty
 
 
 def _constant(contents: np.ndarray, dtype: torch.dtype, device: str) -> torch.Tensor:
+    _take_device(device)
     return torch.tensor(contents, dtype=dtype, device=device)
 
 

@@ -8,7 +8,7 @@ use clap::builder::RangedU64ValueParser;
 use stepwise_coordinator::Settings;
 use stepwise_graph::TaskKind;
 use stepwise_master::MasterConfig;
-use stepwise_node::AgentConfig;
+use stepwise_node::{AgentConfig, PythonConfig};
 use stepwise_transport::Security;
 use tracing_subscriber::filter::Targets;
 
@@ -190,9 +190,12 @@ pub struct Agent {
     /// A folder on a local disk, where parameter tasks keep the rows that do not fit in their memory
     #[arg(long, value_name = "FOLDER")]
     disk: Option<PathBuf>,
-    /// The interpreter that runs users' own code, on a cluster of one user [default: none, and no such code runs]
+    /// The interpreter that runs users' own code: in a sandbox, unless only this account can connect [default: none, and no such code runs]
     #[arg(long, value_name = "PATH")]
     python: Option<PathBuf>,
+    /// Without --python, runs only this user's code, with this interpreter and all the agent's own rights
+    #[arg(long, value_name = "USER=PATH", value_parser = user_and_path)]
+    python_for: Option<(String, PathBuf)>,
     /// After SIGTERM, how long it may take to move its shards and work elsewhere before it stops anyway
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "25")]
     notice: Duration,
@@ -203,6 +206,12 @@ pub struct Agent {
     node: Node,
     #[command(flatten)]
     offers: Offers,
+}
+
+fn user_and_path(text: &str) -> Result<(String, PathBuf), &'static str> {
+    text.split_once('=')
+        .map(|(user, path)| (user.into(), path.into()))
+        .ok_or("it must be like ada=/usr/bin/python3")
 }
 
 impl Agent {
@@ -222,6 +231,15 @@ impl Agent {
             specs(TaskKind::Compute, self.first_compute, compute_tasks),
         ]
         .concat();
+        let for_one = self.python_for.map(|(user, path)| (Some(user), path));
+        let python = self.python.map(|path| (None, path)).or(for_one).map(|(only_for, path)| {
+            let config = crate::config::named_in(&Vec::from_iter(std::env::args_os()));
+            PythonConfig {
+                path,
+                only_for,
+                secrets: self.node.credentials.iter().cloned().chain(config).collect(),
+            }
+        });
         let Self { join, listen, spare, zone, read_roots, node: Node { advertise, insecure, .. }, .. } = self;
         // As a master does, so that one file can serve every machine.
         let is_everywhere = listen.parse().is_ok_and(|it: std::net::SocketAddr| it.ip().is_unspecified());
@@ -238,7 +256,7 @@ impl Agent {
             insecure,
             read_roots,
             disk: self.disk,
-            python: self.python,
+            python,
             upload_port: self.upload_port,
             notice: self.notice,
             ready_file: self.ready_file,

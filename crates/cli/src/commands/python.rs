@@ -15,11 +15,9 @@ pub struct Forwarded {
 }
 
 impl Forwarded {
-    /// Becomes `python -m MODULE`, in the environment that this executable was installed into.
+    /// Becomes `python -m MODULE`.
     pub fn run(self, module: &str) -> anyhow::Result<()> {
-        let executable = std::env::current_exe()?;
-        let beside = ["python", "python3"].map(|name| executable.with_file_name(name));
-        let python = beside.into_iter().find(|path| path.exists()).unwrap_or("python3".into());
+        let python = crate::process::python()?;
         let error = Command::new(&python).args(["-m", module]).args(self.arguments).exec();
         Err(error).with_context(|| format!("cannot run {}", python.display()))
     }

@@ -49,9 +49,12 @@ pub struct Options {
     /// A folder on a local disk, where parameter tasks keep the rows that do not fit in their memory
     #[arg(long, value_name = "FOLDER")]
     disk: Option<PathBuf>,
-    /// The interpreter that runs your own code. A cluster with TLS may have other users, and runs none [default: none]
+    /// The interpreter that runs every user's own code, in a sandbox under TLS [default: this environment's, for your code alone]
     #[arg(long, value_name = "PATH")]
     python: Option<PathBuf>,
+    /// That default
+    #[arg(long, value_name = "PATH", hide = true)]
+    own_python: Option<PathBuf>,
     /// Use mutual TLS, with credentials made in the data folder. A cluster that has had TLS keeps it
     #[arg(long)]
     tls: bool,
@@ -124,7 +127,7 @@ pub struct Cluster {
     shard_grace: Option<Duration>,
     read_roots: Vec<String>,
     disk: Option<PathBuf>,
-    python: Option<PathBuf>,
+    python_flag: Option<String>,
     offers: Offers,
     node_credentials: Option<PathBuf>,
     nodes: Vec<Node>,
@@ -141,6 +144,13 @@ impl Cluster {
         let (folder, mut ports) = (Folder::new(&options.data)?, Ports::default());
         let _lock = folder.lock()?;
         let record = settle_record(&folder, &options, machines, &mut ports)?;
+        let own_python = options.own_python.map_or_else(process::python, Ok)?;
+        let python_flag = match (options.python, record.tls) {
+            (Some(path), _) => Some(format!("--python={}", std::path::absolute(path)?.display())),
+            (None, _) if !own_python.is_absolute() => None,
+            (None, true) => Some(format!("--python-for={}={}", super::folder::USER, own_python.display())),
+            (None, false) => Some(format!("--python={}", own_python.display())),
+        };
         let mut cluster = Self {
             store: record.store.location(&folder),
             offers: options.offers.sharing_memory(options.size.parameter_tasks, options.size.compute_tasks),
@@ -149,7 +159,7 @@ impl Cluster {
             shard_grace: options.shard_grace,
             read_roots: options.read_roots,
             disk: options.disk.map(std::path::absolute).transpose()?,
-            python: options.python.filter(|_| !record.tls),
+            python_flag,
             nodes: Vec::new(),
             folder,
             record,
@@ -196,7 +206,7 @@ impl Cluster {
         }
         flags.extend(self.read_roots.iter().map(|root| format!("--read-root={root}")));
         flags.extend(self.disk.iter().map(|folder| format!("--disk={}", folder.display())));
-        flags.extend(self.python.iter().map(|path| format!("--python={}", path.display())));
+        flags.extend(self.python_flag.clone());
         flags.extend(machine.spare.then(|| "--spare".into()).into_iter().chain(self.offers.flags()));
         let (name, address, log) = (machine.name.clone(), self.ports.any()?, self.folder.log(&machine.name));
         self.nodes.push(Node::new(Role::Agent, name, address, log, flags));

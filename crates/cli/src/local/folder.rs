@@ -17,7 +17,7 @@ use super::layout::{Machine, Size};
 /// Where `up` keeps its cluster unless told otherwise.
 pub const DEFAULT_DATA: &str = "stepwise-data";
 /// The user that a local cluster under TLS comes with.
-const USER: &str = "local";
+pub(super) const USER: &str = "local";
 
 /// What has to be the same when the cluster starts again.
 #[derive(Serialize, Deserialize)]

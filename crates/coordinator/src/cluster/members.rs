@@ -86,6 +86,7 @@ pub(crate) struct Machine {
     pub address: String,
     pub upload_address: String,
     pub can_abort: bool,
+    pub python: Option<stepwise_protocol::control::Python>,
     pub host: Host,
     /// The record that its welcome waits for.
     pub welcomed: u64,

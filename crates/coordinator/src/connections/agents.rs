@@ -255,6 +255,7 @@ impl Coordinator {
             address: join.address,
             upload_address: join.upload_address,
             can_abort: join.can_abort,
+            python: join.python,
             host: join.host,
             welcomed: cx.out.position(),
             heard: Some(cx.now),

@@ -8,6 +8,7 @@ use stepwise_program::Placer;
 use stepwise_protocol::work::{Meaning, hash};
 
 use super::feeds::Feeds;
+use super::interpreters::Needs;
 use super::touched_rows::{Subsets, TouchedRows};
 use crate::planner::Fingerprint;
 
@@ -27,6 +28,8 @@ pub struct Compiled {
     pub reads_upload: bool,
     /// With a step's feeds, it gives what the step's key is bound to.
     pub meaning: Meaning,
+    /// What its own code needs, if it has any.
+    pub(super) needs: Option<Arc<Needs>>,
     fed_ids: Arc<FedIds>,
     /// If it is a variant of a step for just some of its shards: that step, and those shards.
     variant_of: Option<(Fingerprint, Subsets)>,
@@ -54,6 +57,7 @@ impl Compiled {
         let bytes = 2 * sent_bytes + PLANNED_BYTES * step.expanded_size();
         let fed_ids = Arc::new(FedIds::new(&step));
         Ok(Self {
+            needs: Needs::of(&step).map(Arc::new),
             step: Arc::new(step),
             placer,
             fingerprint,

@@ -222,8 +222,8 @@ impl Plans {
                 continue;
             }
             let fingerprint = compiling.compiled.fingerprint;
-            let progress = self
-                .rewrite_first_values(cx, shards, &mut compiling)
+            let progress = (compiling.compiled.check_interpreters(cx, &compiling.user))
+                .and_then(|()| self.rewrite_first_values(cx, shards, &mut compiling))
                 .and_then(|()| self.lay_out(cx, shards, budget, fingerprint));
             waits.extend(progress.clone().err().map(|wait| (compiling.caller, wait)));
             match progress.map_err(|wait| compiling.patience.wait_or_fail(wait, cx.now, &cx.settings)) {

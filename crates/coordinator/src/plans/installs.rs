@@ -175,6 +175,7 @@ impl PlanEntry {
             redundancy: Redundancy::of(&layout.plan),
             machines: layout.plan.machines.keys().copied().collect(),
             tasks: layout.tasks().collect(),
+            stage_machines: self.compiled.stage_machines(&layout.plan),
         };
         let (stamp, base) = (self.stamp(cx, workspace), self.base.take());
         for (&machine, part) in &layout.plan.machines {

@@ -7,6 +7,7 @@
 //! as it runs, and a `stopwatch` its machines. `recasts` keeps it on the best of those. `tuning` replaces it if it was wrong,
 //! as `shortfalls` does if it runs out of memory. `variants` gives a sparse
 //! step a plan for just the shards that it touches, and `oversize` gives a very large batch one for the larger tasks.
+//! `interpreters` keeps users' own code to the machines that can and may run it.
 
 mod compiled;
 mod compiles;
@@ -16,6 +17,7 @@ mod footprint;
 mod inheritance;
 mod installation;
 mod installs;
+mod interpreters;
 mod jobs;
 mod layout;
 mod new_variables;

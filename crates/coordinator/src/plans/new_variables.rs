@@ -156,7 +156,10 @@ fn new_variables<'a>(compiled: &'a Compiled, bindings: &'a Bindings) -> impl Ite
 }
 
 /// The users of the sessions that have compiled a step, and with whose rights it may create variables.
-fn users_of(sessions: &BTreeMap<SessionId, SessionSteps>, step: Fingerprint) -> Vec<Option<String>> {
+pub(super) fn users_of(
+    sessions: &BTreeMap<SessionId, SessionSteps>,
+    step: Fingerprint,
+) -> Vec<Option<String>> {
     let has_step = |session: &&SessionSteps| session.compiled.values().any(|it| it.fingerprint == step);
     sessions.values().filter(has_step).map(|session| session.user.clone()).collect()
 }

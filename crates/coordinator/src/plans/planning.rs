@@ -119,7 +119,8 @@ impl Plans {
         if entry.layout.take_if(|layout| layout.is_outline).is_some() {
             entry.base = None;
         }
-        if entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx)) || self.inherit(cx, fingerprint) {
+        let is_usable = entry.layout.as_ref().is_some_and(|layout| layout.is_usable(cx));
+        if is_usable && self.suits_interpreters(cx, fingerprint) || self.inherit(cx, fingerprint) {
             return Ok(());
         }
         let (id, entry) = (self.id, &self.entries[&fingerprint]);
@@ -128,6 +129,7 @@ impl Plans {
             && self.can_plan(cx, shards)
             && let Some(bindings) = self.bind_all(cx, &entry.compiled)
             && self.entry(fingerprint).patch(cx, id, bindings)
+            && self.suits_interpreters(cx, fingerprint)
         {
             // Whatever the planner is making for this step would use the lost machines.
             self.planning.take_if(|planning| planning.is_of(fingerprint));
@@ -141,7 +143,8 @@ impl Plans {
     fn inherit(&mut self, cx: &mut Context, fingerprint: Fingerprint) -> bool {
         let (id, entry) = (self.id, &self.entries[&fingerprint]);
         let has_had_plan = entry.layout.is_some() || entry.outdated.is_some() || !entry.shortfalls.is_empty();
-        if has_had_plan || cx.members.kept_plans.is_empty() {
+        // An outline would not show which machines run users' code.
+        if has_had_plan || entry.compiled.needs.is_some() || cx.members.kept_plans.is_empty() {
             return false;
         }
         let bindings = self.bind_all(cx, &entry.compiled);
@@ -215,6 +218,7 @@ impl Plans {
         }
         let (compiled, growth) = (planning.compiled.clone(), planning.searched_growth);
         let is_inherited = planning.is_inherited;
+        let outcome = outcome.and_then(|it| self.check_plan(cx, &compiled, &it.0).map(|()| it));
         let entry = self.entry(compiled.fingerprint);
         if entry.footprint.end_search(&planning.memory_limit, outcome.is_ok()) {
             return None;
@@ -363,6 +367,7 @@ impl Plans {
         let (id, is_awaited) = (self.id, budget.queued_steps > 0);
         let earlier_tasks = self.earlier_tasks.clone();
         let room_bytes = self.room_for_plan(cx, fingerprint);
+        let unfit = self.unfit_tasks(cx, &compiled);
         let entry = self.entry(fingerprint);
         let (bytes, memory_limit) = (entry.footprint.bytes(), entry.footprint.begin_search(room_bytes));
         entry.tuning.begin_search(cx);
@@ -389,7 +394,8 @@ impl Plans {
         let precedent = precedent.or(present.map(|layout| (layout.plan.precedent.clone(), layout.growth)));
         // A repair uses no task that the last search did not know of, unless it has to.
         let searched_growth = precedent.as_ref().map_or(cx.members.growth, |&(_, growth)| growth);
-        let offered = |cluster| {
+        let offered = |mut cluster: stepwise_planner::Cluster| {
+            cluster.tasks.retain(|task| !unfit.contains(&task.id));
             entry.shortfalls.apply(if new_bytes == 0 {
                 cluster
             } else {

@@ -35,6 +35,8 @@ pub struct Route {
     /// Both ascend.
     pub(super) machines: Vec<MachineId>,
     pub(super) tasks: Vec<TaskId>,
+    /// Those that run users' own code.
+    pub(super) stage_machines: Vec<MachineId>,
 }
 
 impl Route {

@@ -94,6 +94,7 @@ impl Workspace {
         }
         let route = route?;
         self.plans.check_quota(cx, step)?;
+        self.plans.check_author(cx, session, step, &route)?;
         // A step may run only if it could be proved to have committed.
         if self.durability.end_rest(cx) {
             self.appoint_witnesses(cx);

@@ -3,6 +3,7 @@
 //! A forward stage that can be differentiated leaves what its gradient needs in that process, and gives a *tape*, which names that.
 //! Its backward stage takes the tape, on the same task. So no gradient ever comes from a second run of the code.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use crate::{Dim, TensorType};
 
 /// What the planner takes a stage to cost, beside moving its tensors. It cannot know.
 const GUESSED_NS: f64 = 1e6;
+/// The most text that the names and versions of a stage's packages may take.
+const MOST_PACKAGE_BYTES: usize = 16 << 10;
 
 /// `(lengths.., seed, arguments..)` to `(results.., tape)`; or backwards, `(lengths.., tape, gradients..)` to those of the arguments.
 ///
@@ -43,6 +46,10 @@ pub enum Pass {
         digest: String,
         /// The positions of the arguments that have gradients. With none, there is no tape.
         differentiable: Vec<usize>,
+        /// The positions of the arguments that the code keeps from call to call, and is given only when they have changed.
+        kept: Arc<[usize]>,
+        /// The version of Python and of each package that it needs. With an empty one, any will do.
+        packages: Arc<BTreeMap<String, String>>,
     },
     /// Gives a gradient for each of those.
     Backward {
@@ -99,8 +106,8 @@ impl Stage {
     /// The same with only the digest of its code, which has the user's lines in it.
     pub fn without_code(&self) -> Self {
         let mut bare = self.clone();
-        if let Pass::Forward { code, .. } = &mut bare.pass {
-            *code = "".into();
+        if let Pass::Forward { code, packages, .. } = &mut bare.pass {
+            (*code, *packages) = Default::default();
         }
         bare
     }
@@ -114,7 +121,7 @@ impl Operation for Stage {
         ensure!(*seed_or_tape == scalar, "a seed or a tape is an int64 scalar");
         ensure!(self.name.len() <= MAX_NAME_BYTES, "a name has at most {MAX_NAME_BYTES} bytes");
         match &self.pass {
-            Pass::Forward { code, digest, differentiable } => {
+            Pass::Forward { code, digest, differentiable, kept, packages } => {
                 ensure!(
                     code.len() <= MAX_CODE_BYTES && digest.len() <= MAX_NAME_BYTES,
                     "its code and all that this refers to take {} bytes, and at most {MAX_CODE_BYTES} may: pass large arrays as variables",
@@ -123,6 +130,13 @@ impl Operation for Stage {
                 let is_float = |&at: &usize| arguments.types.get(at).is_some_and(|ty| ty.dtype.is_float());
                 let is_ascending = differentiable.is_sorted_by(|a, b| a < b);
                 ensure!(is_ascending && differentiable.iter().all(is_float), "only floats have gradients");
+                let is_argument = |&at: &usize| at < arguments.types.len();
+                ensure!(
+                    kept.is_sorted_by(|a, b| a < b) && kept.iter().all(is_argument),
+                    "it keeps only arguments"
+                );
+                let named_bytes = packages.iter().map(|(name, version)| name.len() + version.len() + 1);
+                ensure!(named_bytes.sum::<usize>() <= MOST_PACKAGE_BYTES, "it needs too many packages");
             }
             Pass::Backward { given } => {
                 ensure!(given.len() == arguments.types.len(), "it takes {} gradients", given.len());

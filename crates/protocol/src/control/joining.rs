@@ -1,5 +1,7 @@
 //! How a machine joins a cluster.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use stepwise_program::{MachineId, TaskSpec};
 
@@ -34,6 +36,18 @@ pub struct Join {
     /// Whether it obeys [`Command::Abort`](super::Command::Abort), which an agent of protocol 11 would skip.
     #[serde(default)]
     pub can_abort: bool,
+    /// What runs users' own code there. With none, no such code may.
+    #[serde(default)]
+    pub python: Option<Python>,
+}
+
+/// A machine's interpreter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Python {
+    /// The version of Python and of each package, by the name under which it is imported. An empty one is not known.
+    pub packages: BTreeMap<String, String>,
+    /// If it has no sandbox, the one user whose code it may run, beside the operators'.
+    pub only_for: Option<String>,
 }
 
 /// What a new cluster must know of a store that may have been put back from a backup.

@@ -622,6 +622,7 @@ impl World {
             upload_address: format!("machine-{machine}:1"),
             spare: is_leaf,
             can_abort: !self.agents[machine].is_of_protocol_11,
+            python: None,
             zone: self.agents[machine].zone.into(),
             tasks: [task].into_iter().chain(self.agents[machine].idle_life.map(|_| idle)).collect(),
             health: self.health(machine),

@@ -72,6 +72,7 @@ impl Machine {
             workspaces: Vec::new(),
             memo: None,
             can_abort: true,
+            python: None,
         };
         let delay = env.random.around(TICK);
         env.post(me, delay, Signal::Tick);
