@@ -7,16 +7,6 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 - `flaky-stores` 1620034214 at `93fd3a5b`: a save that was queued behind others was confirmed after 33.3 s, while the store was slow, hung and lost its mounts. Whether the system or the judge of time is wrong was not settled.
 - `relapses` 410488174 at `f863f90e`: a step failed 15 s after a cut, and 25.1 s after the last commit ahead of it. That keeps the promise, but the judge of time allows 25.
 
-## Wrong answers that a refusal cannot see
-
-Each is what is left of a bug whose ordinary form is now refused.
-
-- [Trainable vectors that look like independent draws](tables-by-key.md) are taken for a module's first values, and a table by key starts without them.
-- [A write through `.data`](bugs/torch_write_to_a_meta_weight_from_elsewhere_is_lost.md) that cannot be found is still lost from a TorchRec table on the meta device.
-- A fork's variables are not compared with a warm start's source, so a changed one is ignored there.
-- [A changed remainder](bugs/changed_remainder_passes_at_the_first_night_after_an_upgrade.md) passes for a table that `dd8ab6c7` trained and that has never been saved.
-- Only the last few thousand drops are remembered, so a loop whose variable was dropped before those can count as finished.
-
 ## On tight tasks
 
 - With [rows on disk](rows-on-disk.md), tasks with a limit of 62.5 MB took 72 at the median and 105 at the peak.

@@ -18,7 +18,10 @@ The rule is that a variable which the step updates for its own sake was dropped 
 
 Two ordinary programs do drop such a variable. One does so between two calls of an unfinished loop, in the same session, and goes on. The other pretrains, drops a head, and fine-tunes in a second loop.
 Its rerun has to pass over the first loop. It may, if the run began another loop after the drop. The head then has first values for a moment, so the session refuses to read, export or use it until it is dropped or written.
-If that program crashes between the drop and its next batch, its rerun is refused, and needs a restore. The record keeps only the last few thousand drops.
+If that program crashes between the drop and its next batch, its rerun is refused, and needs a restore.
+
+The record keeps only the last few thousand drops, so at first a loop whose variable was dropped before those still passed. Each variable now has the step after which it was made, and where drops have been forgotten that stands in for them.
+We weighed keeping the drops whose names have successors, but a successor can be made after its drop has gone. The price is that any new variable puts its workspace in store format 9.
 
 ## A source
 
@@ -28,7 +31,10 @@ So the declaration now also has what the graph *called* the source (store format
 **What failed.** The first version took the name from the compiled step, and refused every restart after a move: the client puts ids in place of names before it compiles. `Import::pinned_from` keeps the name.
 We also weighed recording the names that the checkpoint had at the time. But Monday's is usually the last save as well, so a change from `"monday"` to the last save would have passed on Tuesday.
 
-**What stays.** `warm("prod")` twice is one source, however far `prod` has gone on, since that is a restart. A fork is not checked, because it runs its source's program.
+**What stays.** `warm("prod")` twice is one source, however far `prod` has gone on, since that is a restart.
+
+**A fork** runs its source's program, so at first it was not checked. Its variables now carry how they first began, and the last seven forks that they have been through. A warm start passes if it names any of those.
+The nearest fork alone would not do: `sw.evaluate` forks a trial, whose program names the checkpoint that the trial came from. Forks that an earlier release made have no such record, and still pass.
 
 ## A compaction
 

@@ -13,7 +13,7 @@ The rule covers each kind of record: the table's, the earlier hashes' and the of
 
 **Cost.** A table that one session filled with `session.write`, and that another first looks up by a hash, needs the word too. The history cannot tell a write from a step of training.
 
-The first form of the rule also refused two clients that began together, one with plain ids and one with `ids % rows`, whenever the first had committed a step. The test of random graphs met that. Such a remainder now needs no word if the table has never been saved.
-So a table that `dd8ab6c7` trained under a smaller remainder, and that has never been in a checkpoint, still passes. The sound rule needs each variable to say which release made it.
+The first form of the rule also refused two clients that began together, one with plain ids and one with `ids % rows`, whenever the first had committed a step. The test of random graphs met that. We then spared a table that had never been saved, which let an unsaved one of `dd8ab6c7` pass and refused a saved one of today.
+Each variable now says whether this release made it, and such a remainder needs no word just then.
 
 **Test.** `test_a_table_with_no_record_is_hashed_to_only_on_the_programs_word` in `tests/cluster/test_table_kinds.py`, for eight kinds of lookup, and `tests/golden/test_unrecorded_hashes.py`.

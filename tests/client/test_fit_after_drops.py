@@ -37,6 +37,29 @@ def test_so_is_one_that_counts_and_under_a_new_name_it_does_so_afresh(session):
     assert value(session) == 3
 
 
+@pytest.mark.parametrize("is_remade_first", [False, True])
+def test_so_is_one_whose_drop_has_been_forgotten(tmp_path, is_remade_first):
+    def remake():
+        session.compile(sw.Graph().variable("t", (256, 4)).sum()).run()
+
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("w", "run") as session:
+        train(session), train(session, name="other", variables="u")
+        session.drop("t")
+        if is_remade_first:
+            remake()
+        # The ledger remembers 256 KiB of names.
+        names, g = [f"{it:0250}" for it in range(1200)], sw.Graph()
+        session.compile(updates=[g.variable(it, ()).add(1) for it in names]).run()
+        for name in names:
+            session.drop(name)
+        remake()
+        session.save()
+    with sw.local(1, 1, store=tmp_path) as cluster, cluster.session("w", "run") as session:
+        assert train(session, name="other", variables="u").resumed_from == 3
+        with pytest.raises(sw.InvalidRequest, match="and then dropped"):
+            train(session, 5)
+
+
 def test_a_program_may_drop_a_variable_between_two_calls_of_a_loop(session):
     train(session, variables="tu")
     session.drop("t")

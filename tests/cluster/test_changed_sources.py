@@ -105,6 +105,34 @@ def test_a_fork_runs_its_sources_program_and_a_workspace_may_go_on_from_itself(w
     assert train(trial, sw.init.warm(trial.workspace)) == 102
 
 
+def fork_of(workspace, session):
+    return workspace(fork=(session.workspace, session.save(keep="end").id))
+
+
+@pytest.mark.parametrize("forks", [1, 3])
+@pytest.mark.parametrize("first", ["monday", "a file", "cold"])
+def test_a_fork_refuses_every_source_but_that_of_its_program(workspace, sources, first, forks):
+    init, value = sources.pop(first, (0, 0))
+    train(trial := workspace(), init)
+    for _ in range(forks):
+        trial = fork_of(workspace, trial)
+    for other, _ in sources.values():
+        with pytest.raises(sw.GraphError, match=REFUSAL):
+            train(trial, other)
+    assert train(trial, init) == value + 2
+
+
+def test_a_fork_takes_a_warm_start_from_any_checkpoint_that_it_comes_from(workspace):
+    prod = workspace()
+    save(prod, 100, "monday"), save(prod, 200, "tuesday")
+    trial = workspace(fork=(prod.workspace, "monday"))
+    for session in trial, fork_of(workspace, trial):
+        with pytest.raises(sw.GraphError, match=REFUSAL):
+            train(session, sw.init.warm(prod.workspace, checkpoint="tuesday"))
+        assert train(session, sw.init.warm(prod.workspace, checkpoint="monday")) == 101
+        assert train(session, sw.init.warm(prod.workspace)) == 102
+
+
 def test_the_record_is_in_the_store(tmp_path):
     with sw.local(1, 1, store=tmp_path) as cluster:
         source, trial = cluster.session("prod"), cluster.session("trial")

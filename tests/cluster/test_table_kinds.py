@@ -163,11 +163,14 @@ def test_a_table_with_no_record_is_hashed_to_only_on_the_programs_word(cluster, 
             night(new, how, 8, says=True, **options)
 
 
+@pytest.mark.parametrize("is_saved", [False, True])
 @pytest.mark.parametrize("count", [16, 15])
-def test_an_unsaved_table_takes_a_remainder_that_leaves_its_plain_ids_as_they_are(cluster, count):
-    name, ids = f"plain-{count}", np.array([3, 19])
+def test_a_table_takes_a_remainder_that_leaves_its_plain_ids_as_they_are(cluster, count, is_saved):
+    name, ids = f"plain-{count}-{is_saved}", np.array([3, 19])
     with cluster.session(name) as plain, cluster.session(name) as other:
         plain.compile(updates=sw.Graph().variable("t", (16, 2)).scatter_add([3], 1.0)).run()
+        if is_saved:
+            plain.save()
         g = sw.Graph()
         rows = g.variable("t", (16, 2))[g.input("ids", (2,), "int64") % count]
         if count == 16:

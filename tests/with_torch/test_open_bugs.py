@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 import torch
+import torchrec
 from idioms import Function
 from known_issues import expect_fixed, known_issue
 from test_script_parts import X, reading_a_list
@@ -30,6 +31,27 @@ def test_a_frozen_weight_of_an_onnx_file_is_not_trained():
         torch.onnx.export(module, (X,), optimize=False).model_proto, sw.Graph(), trainable=True
     )
     expect_fixed(not model.variables["weight"].trainable, "it is trainable")
+
+
+@known_issue("torch_table_that_looks_untrained_loses_its_values")
+def test_trainable_vectors_that_look_random_are_not_dropped_from_a_table_by_key():
+    vectors = torch.randn(1000, 8, generator=torch.Generator().manual_seed(0))
+    module, g = nn.Sequential(nn.Embedding.from_pretrained(vectors, freeze=False)), sw.Graph()
+    model = sw.torch.load(module, torch.arange(2), g, keyed={"0.weight": sw.Keyed()})
+    with contextlib.suppress(sw.GraphError):
+        rows = sw.serial().compile(model(torch.arange(1000))).run().value
+        expect_fixed((rows == vectors.numpy()).all(), "the table began without them")
+
+
+@known_issue("torch_table_that_looks_untrained_loses_its_values")
+def test_a_write_to_a_torchrec_table_on_the_meta_device_is_not_lost():
+    config = torchrec.EmbeddingBagConfig(1000, 4, "t", feature_names=["a"])
+    module = torchrec.EmbeddingBagCollection([config], device=torch.device("meta"))
+    eval("module.embedding_bags['t'].weight.data.fill_(7)")
+    ids = torchrec.KeyedJaggedTensor(["a"], torch.arange(4), lengths=torch.tensor([2, 2]))
+    with contextlib.suppress(sw.torch.UnsupportedModel):
+        (table,) = sw.torch.load(module, (ids,), sw.Graph()).parameters()
+        expect_fixed((sw.serial().read(table) == 7).all(), "it began as its configuration says")
 
 
 @known_issue("torch_three_limits_of_tracing")

@@ -16,6 +16,9 @@ use super::layers::{Composition, Layers};
 use super::manifest::Serial;
 use super::shard_versions::ShardVersions;
 
+/// A warm start from a fork that is further back counts as another source.
+const MOST_RECORDED_FORKS: usize = 8;
+
 /// Set in the id of a machine that is no longer a shard's home, which makes it none of this cluster's.
 const FORMER_MACHINE: u32 = 1 << 31;
 /// Set too while a variable that a rollback has brought back is waiting for homes, or one that has made way for it.
@@ -43,15 +46,39 @@ pub struct Declaration {
     /// Where those came from.
     #[serde(default)]
     pub provenance: Provenance,
-    /// What its graph called that. Since version 13, unless it is a fork's.
+    /// What its graph called that, or for a fork's what it first came from. Since version 13.
     #[serde(default)]
     pub named_source: Option<NamedSource>,
+    /// If it is a fork's, how it first began and then the earlier forks that it has been through. Since version 13.
+    #[serde(default)]
+    pub before_fork: Vec<Provenance>,
+    /// The last step that stood when it was made. Since version 13.
+    #[serde(default)]
+    pub made_after: Option<StepNumber>,
 }
 
 impl Declaration {
     /// Of a variable that starts as its initializer says.
     pub fn new(variable: Variable) -> Self {
-        Self { variable, first_value: None, provenance: Provenance::Unknown, named_source: None }
+        let (first_value, provenance, named_source, before_fork, made_after) = Default::default();
+        Self { variable, first_value, provenance, named_source, before_fork, made_after }
+    }
+
+    /// The `before_fork` of a fork's copy of it, which is empty if an earlier release left no record of how it began.
+    pub fn past_for_fork(&self, is_in_fork: bool) -> Vec<Provenance> {
+        if self.began_cold() {
+            return vec![Provenance::Graph];
+        }
+        let is_unrecorded = is_in_fork && self.named_source.is_none() && self.before_fork.is_empty();
+        if is_unrecorded || self.provenance == Provenance::Unknown {
+            return Vec::new();
+        }
+        let mut past = self.before_fork.clone();
+        past.push(self.provenance.clone());
+        if past.len() > MOST_RECORDED_FORKS {
+            past.remove(1);
+        }
+        past
     }
 
     /// Whether it is known to have started from its graph, and not from a checkpoint or a file.

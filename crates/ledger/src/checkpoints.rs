@@ -58,13 +58,10 @@ impl SavedState {
 
     /// Whether the two have the same variables, declared alike but for their copies.
     pub fn declares_the_same(&self, other: &Self) -> bool {
-        let is_alike =
-            |one: &Declaration,
-             Declaration { variable, first_value, provenance, named_source }: &Declaration| {
-                one.variable == Variable { copies: one.variable.copies, ..variable.clone() }
-                    && (&one.first_value, &one.provenance, &one.named_source)
-                        == (first_value, provenance, named_source)
-            };
+        let is_alike = |one: &Declaration, other: &Declaration| {
+            let variable = Variable { copies: one.variable.copies, ..other.variable.clone() };
+            *one == Declaration { variable, ..other.clone() }
+        };
         let mut pairs = self.variables.values().zip(other.variables.values());
         self.variables.keys().eq(other.variables.keys())
             && pairs.all(|(a, b)| {

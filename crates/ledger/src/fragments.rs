@@ -66,15 +66,16 @@ impl Fragment {
 }
 
 fn bytes_of_declaration(
-    Declaration { variable, first_value, provenance, named_source }: &Declaration,
+    Declaration { variable, first_value, provenance, named_source, before_fork, made_after: _ }: &Declaration,
 ) -> usize {
     // A manifest has the value in base64.
     let value = if let Initializer::Value(value) = &variable.init { value.bytes().len() * 4 / 3 } else { 0 };
     let tasks: usize = variable.constraint.tasks.iter().map(|name| NUMBER_BYTES + name.len()).sum();
-    let source = match provenance {
+    let bytes_of_source = |source: &Provenance| match source {
         Provenance::Checkpoint { workspace, id } => workspace.len() + id.len(),
         _ => 0,
     };
+    let source: usize = before_fork.iter().chain([provenance]).map(bytes_of_source).sum();
     let named =
         named_source.as_ref().map_or(0, |it| it.name.len() + it.location.as_deref().map_or(0, str::len));
     let names = variable.name.len() + variable.origin.0.len() + tasks + source + named;

@@ -261,13 +261,13 @@ def _require_word(session: Session, wanted: _Record, name: str | None = None) ->
 
 def _may_have_had_other_ids(session: Session, wanted: _Record) -> bool:
     """A remainder by all its rows leaves plain ids as they are. Only an earlier release could have used
-    another with no record, and a table that has been through an upgrade has been saved."""
+    another with no record."""
     table = wanted.table
     if not session._history_after(0):
         return False
     if any(it != Hash(len(table), 0, False, True) for it in wanted.hashes) or wanted.is_absolute:
         return True
-    return bool(session.checkpoints()) and table.name in {it.name for it in session.saved_variables()}
+    return any(it.name == table.name and it._is_of_earlier_release for it in session.variables())
 
 
 def _record_unreserved(session: Session, graph: Graph, absent: dict[str, _Record], held: set[str]) -> None:

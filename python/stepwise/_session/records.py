@@ -230,6 +230,9 @@ class VariableInfo:
     _is_of_0_2: bool = field(default=False, compare=False, repr=False)
     """Whether the leader says that it has no role. Every later release gives one."""
     _named_source: NamedSource | None = field(default=None, compare=False, repr=False)
+    _before_fork: tuple[Provenance | None, ...] = field(default=(), compare=False, repr=False)
+    """If it is a fork's, how it first began and then the earlier forks that it has been through."""
+    _is_of_earlier_release: bool = field(default=False, compare=False, repr=False)
 
     @classmethod
     def from_wire(cls, fields: dict[str, Any]) -> VariableInfo:
@@ -250,6 +253,8 @@ class VariableInfo:
             role,
             fields["role"] == "Unknown",
             named,
+            tuple(map(Provenance.from_wire, fields["before_fork"])),
+            fields["made_after"] is None,
         )
 
 

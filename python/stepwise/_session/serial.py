@@ -142,7 +142,8 @@ class SerialSession(Session):
         self._drops: list[_Drop] = []
         self._copied: dict[str, Provenance | None] = {}
         """The variables that are copies, and so have no initializer to differ from. None if it began cold."""
-        self._named: dict[tuple[str, Provenance | None], NamedSource] = {}
+        self._named: dict[tuple[str, Provenance | None], NamedSource | None] = {}
+        self._before_fork: dict[tuple[str, Provenance | None], tuple[Provenance | None, ...]] = {}
         """What its graph called the source of each of those."""
         self._removals = 0
         self._why_closed = "the session is closed"
@@ -150,11 +151,12 @@ class SerialSession(Session):
         _all_sessions.add(self)
 
     def _start_save(self, full: bool, name: str | None, ends_loop: bool) -> Future[Checkpoint]:
-        size = sum(math.prod(info.shape) * info.dtype.itemsize for info in self.variables())
+        infos = self.variables()
+        size = sum(math.prod(info.shape) * info.dtype.itemsize for info in infos)
         with self._turn():
             checkpoint = Checkpoint(f"serial-{next(self._saves)}", self._head(), size)
             records = dict(self._keys), dict(self._identified()), dict(self._copied)
-            saved = Saved(checkpoint, self._open.copy(), *records)
+            saved = Saved(checkpoint, self._open.copy(), *records, infos)
             try:
                 return _resolved(self._saved.add(checkpoint, saved, name, ends_loop, saved.is_same))
             except CheckpointError as error:
@@ -175,6 +177,9 @@ class SerialSession(Session):
     def _begin_as(self, workspace: str, saved: Saved) -> None:
         self._interpreter = saved.variables.copy()
         self._copied = dict.fromkeys(saved.ids, Provenance(workspace, saved.checkpoint.id))
+        for it in saved.infos:
+            key = it.name, self._copied.get(it.name)
+            self._named[key], self._before_fork[key] = it._named_source, (*it._before_fork, it.provenance)
 
     def _keep_checkpoint(self, checkpoint: str, name: str, replace: bool) -> Checkpoint:
         with self._turn():
@@ -240,6 +245,7 @@ class SerialSession(Session):
                     provenance=self._copied.get(it.name),
                     _replaces_saved=it.name in later,
                     _named_source=self._named.get((it.name, self._copied.get(it.name))),
+                    _before_fork=self._before_fork.get((it.name, self._copied.get(it.name)), ()),
                 )
                 for it in infos
             ]
@@ -349,6 +355,7 @@ class SerialSession(Session):
             self._copied[name] = None if is_lacking else provenance_of(sources[name])
             if name in handle.named:
                 self._named[name, self._copied[name]] = handle.named[name]
+                self._before_fork.pop((name, self._copied[name]), None)
         return [*cold, *(name for name in unused if name not in self._copied)]
 
     def _release(self, handle: _Compiled) -> None:
@@ -471,7 +478,7 @@ class SerialSession(Session):
     def _restore(self, checkpoint_id: str, counts: dict[str, int] | None = None) -> Loss:
         with self._turn(changes=True):
             interpreter = self._open
-            checkpoint, variables, keys, ids, copied = self._saved.find(checkpoint_id)
+            checkpoint, variables, keys, ids, copied, _ = self._saved.find(checkpoint_id)
             resharded = _resharded(interpreter, counts or {})
             now, present = {info.name: info for info in variables_of(resharded)}, self._identified()
             undone = {key: done.step for key, done in self._keys.items() if keys.get(key) is not done}

@@ -32,6 +32,7 @@ class Saved(NamedTuple):
     keys: dict[str, Done]
     ids: dict[str, int]
     copied: dict[str, Provenance | None]
+    infos: list[VariableInfo]
 
     def is_same(self, other: Saved) -> bool:
         return (self.checkpoint.step, self.ids) == (other.checkpoint.step, other.ids)

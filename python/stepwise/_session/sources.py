@@ -13,7 +13,7 @@ import numpy as np
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tables import KEYS
 from stepwise._session.built import BuiltStep
-from stepwise._session.records import NamedSource
+from stepwise._session.records import NamedSource, Provenance
 from stepwise.errors import CheckpointError, Denied, Error, InvalidRequest
 
 if TYPE_CHECKING:
@@ -62,7 +62,7 @@ def refuse_changed(session: Session, built: BuiltStep) -> None:
     if built.graph is None or not (sources := named_sources(built)):
         return
     starts, held = built.graph._warm_starts, {it.name: it for it in session._catalog() if it.provenance}
-    may_be_fork = functools.cache(session._may_be_fork)
+    may_be_fork, optional = functools.cache(session._may_be_fork), set(built.native.optional_imports())
 
     @functools.cache
     def id_of(*address: Any) -> str | None:
@@ -70,17 +70,31 @@ def refuse_changed(session: Session, built: BuiltStep) -> None:
             return session._contents(*address)[0].id
         return None
 
+    def is_checkpoint(began: Provenance, saved: dict[str, Any]) -> bool:
+        asked = saved["checkpoint"]
+        return began.version in (asked, id_of(began.workspace, asked, saved["owner"]))
+
+    def began_from(began: Provenance, recorded: NamedSource | None, source: dict[str, Any]) -> bool:
+        saved, named = source.get("Checkpoint", {}), NamedSource.of(source)
+        # An earlier release recorded no names.
+        if began.workspace != saved.get("workspace") or recorded in (None, named):
+            return began.workspace == saved.get("workspace")
+        return bool(saved and recorded and recorded.name == named.name and is_checkpoint(began, saved))
+
     def is_same(info: VariableInfo, source: dict[str, Any]) -> bool:
-        saved, named, began = source.get("Checkpoint", {}), NamedSource.of(source), info.provenance
-        assert began is not None, "it began warm"
-        if info._named_source is None:
-            # A fork has the variables of its source's program, and an earlier release recorded no names.
-            return began.workspace == saved.get("workspace") or may_be_fork()
-        if (began.workspace, info._named_source.name) != (saved.get("workspace"), named.name):
-            return False
-        if named == info._named_source or not saved:
-            return named == info._named_source
-        return began.version in (named.location, id_of(began.workspace, named.location, saved["owner"]))
+        (first, *forks), saved = (*info._before_fork, info.provenance), source.get("Checkpoint", {})
+        if began_from(first, info._named_source, source) if first else info.name in optional:
+            return True
+        if not forks:
+            # Nor did it record what a fork's variables had begun from.
+            return info._named_source is None and may_be_fork()
+        # A fork runs its source's program, which may go on from its own last save, or names the fork itself.
+        return saved.get("variable") == info.name and any(
+            it
+            and it.workspace == saved["workspace"]
+            and (not saved["checkpoint"] or is_checkpoint(it, saved))
+            for it in forks
+        )
 
     changed = [it for it in sources if it in held and not is_same(held[it], sources[it])]
     if changed := [it for it in changed if not starts.goes_on(it, session.workspace)]:
@@ -94,7 +108,7 @@ def refuse_changed(session: Session, built: BuiltStep) -> None:
 
 
 def _source_of(info: VariableInfo) -> str:
-    began, named = info.provenance, info._named_source
+    began, named = info.provenance, None if info._before_fork else info._named_source
     assert began is not None, "it began warm"
     file = f"the file {named.location!r}" if named else "a file"
     place = file if began.workspace is None else f"the checkpoint {began.version!r} of {began.workspace!r}"

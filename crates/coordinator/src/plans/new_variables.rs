@@ -101,7 +101,8 @@ impl Plans {
         }
         let mut has_changed = !new.is_empty();
         let is_for_compile = self.is_compiling(compiled.fingerprint);
-        for (variable, (declaration, (homes, standbys))) in new_variables(&compiled, &bindings).zip(new) {
+        for (variable, (mut declaration, (homes, standbys))) in new_variables(&compiled, &bindings).zip(new) {
+            declaration.made_after = (cx.ledger.log_version() >= 13).then(|| cx.metadata(self.id).head);
             // An upload could not be had again.
             if !is_for_compile && variable.upload().is_none() {
                 self.provisional.note_next(cx, self.id, variable.name.clone());

@@ -456,6 +456,8 @@ fn describe(cx: &Context, workspace: WorkspaceId, id: VariableId) -> VariableInf
         role: Some(*role),
         provenance: entry.declaration.provenance.clone(),
         named_source: entry.declaration.named_source.clone(),
+        before_fork: entry.declaration.before_fork.clone(),
+        made_after: entry.declaration.made_after,
         replaces_saved: !metadata.is_saved(id)
             && metadata.base().is_some_and(|it| it.variable(name).is_some()),
     }

@@ -521,6 +521,8 @@ fn replacements(
             false => old.declaration.provenance.clone(),
         };
         declaration.named_source.clone_from(&old.declaration.named_source);
+        declaration.before_fork.clone_from(&old.declaration.before_fork);
+        declaration.made_after = old.declaration.made_after;
         Ok(([old_id, new_id], declaration, new.clone()))
     };
     pairs.iter().map(replacement).collect()

@@ -109,6 +109,8 @@ fn declarations() -> Vec<Declaration> {
         first_value: Some(vec![part("first", 0..6)].into()),
         provenance: Default::default(),
         named_source: None,
+        before_fork: Vec::new(),
+        made_after: None,
     };
     inline.into_iter().map(Declaration::new).chain([large]).collect()
 }
@@ -300,6 +302,19 @@ fn a_first_value_with_layers_is_read_from_a_manifest_and_from_an_index() {
     let index = (manifest::index_path(&metadata.folder, serial(2, 4)), encode_index(&lists));
     let manifest = encode_manifest_with(&metadata, metadata.committed, &indexes);
     assert_eq!(Manifest::parse(&manifest).unwrap().decode([index].into()).unwrap().whole(), Ok(metadata));
+}
+
+#[test]
+fn a_manifest_is_in_version_9_if_it_has_a_variables_past() {
+    let mut metadata = metadata();
+    let entry = metadata.catalog.values_mut().find(|it| it.declaration.first_value.is_some()).unwrap();
+    let declaration = Arc::make_mut(&mut entry.declaration);
+    declaration.made_after = Some(StepNumber(3));
+    let fork = Provenance::Checkpoint { workspace: "prod".into(), id: "7".into() };
+    declaration.before_fork = vec![Provenance::File(5), fork];
+    let encoded = encode_manifest(&metadata, metadata.committed);
+    assert!(encoded.starts_with(b"stepwise manifest 9 "));
+    assert_golden_in(9, "manifest-with-past", encoded, decode_manifest, metadata);
 }
 
 #[test]

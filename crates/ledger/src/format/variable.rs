@@ -8,8 +8,8 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{Constraint, Initializer, Origin, Role, TaskKind, Variable};
 use stepwise_program::{Homes, MachineId, TaskId};
-use stepwise_protocol::VariableId;
 use stepwise_protocol::keeps::{NamedSource, Provenance};
+use stepwise_protocol::{StepNumber, VariableId};
 use stepwise_tensor::{DType, Tensor};
 
 use super::Flaw;
@@ -58,6 +58,12 @@ pub(super) struct StoredDeclaration {
     /// The checkpoint or the path as the graph gave it, and the name there. Since version 9.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     named_source: Option<(Option<String>, String)>,
+    /// Where it had come from before it was forked. Since version 9.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    before_fork: Vec<StoredProvenance>,
+    /// The last step that stood when it was made. Since version 9.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    made_after: Option<u64>,
     /// The names of the tasks that it is confined to, if any.
     tasks: Vec<String>,
     task_kind: Option<StoredTaskKind>,
@@ -83,6 +89,25 @@ enum StoredProvenance {
     Graph,
     Checkpoint { workspace: String, id: String },
     File(u64),
+}
+
+impl StoredProvenance {
+    fn new(provenance: &Provenance) -> Option<Self> {
+        match provenance.clone() {
+            Provenance::Unknown => None,
+            Provenance::Graph => Some(Self::Graph),
+            Provenance::Checkpoint { workspace, id } => Some(Self::Checkpoint { workspace, id }),
+            Provenance::File(stamp) => Some(Self::File(stamp)),
+        }
+    }
+
+    fn load(self) -> Provenance {
+        match self {
+            Self::Graph => Provenance::Graph,
+            Self::Checkpoint { workspace, id } => Provenance::Checkpoint { workspace, id },
+            Self::File(stamp) => Provenance::File(stamp),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -162,7 +187,7 @@ impl StoredVariable {
 
 impl StoredDeclaration {
     fn new(
-        Declaration { variable, first_value, provenance, named_source }: &Declaration,
+        Declaration { variable, first_value, provenance, named_source, before_fork, made_after }: &Declaration,
         indexes: &Indexes,
     ) -> Self {
         let first_value_index = first_value.as_ref().and_then(|parts| indexes.place_of(parts));
@@ -198,14 +223,9 @@ impl StoredDeclaration {
             init: StoredInitializer::new(init),
             first_value_index,
             first_value: first_value.as_ref().map(|parts| parts.iter().map(StoredPart::new).collect()),
-            provenance: match provenance.clone() {
-                Provenance::Unknown => None,
-                Provenance::Graph => Some(StoredProvenance::Graph),
-                Provenance::Checkpoint { workspace, id } => {
-                    Some(StoredProvenance::Checkpoint { workspace, id })
-                }
-                Provenance::File(stamp) => Some(StoredProvenance::File(stamp)),
-            },
+            provenance: StoredProvenance::new(provenance),
+            before_fork: before_fork.iter().filter_map(StoredProvenance::new).collect(),
+            made_after: made_after.map(|it| it.0),
             named_source: named_source.clone().map(|NamedSource { location, name }| (location, name)),
             tasks: constraint.tasks.clone(),
             task_kind: constraint.kind.map(|kind| match kind {
@@ -222,8 +242,8 @@ impl StoredDeclaration {
         }
     }
 
-    pub fn names_its_source(&self) -> bool {
-        self.named_source.is_some()
+    pub fn needs_version_9(&self) -> bool {
+        self.named_source.is_some() || self.made_after.is_some()
     }
 
     pub fn resolve(mut self, resolver: &mut Resolver) -> Result<Arc<Declaration>, Flaw> {
@@ -267,14 +287,11 @@ impl StoredDeclaration {
         };
         variable.check().map_err(|error| error.to_string())?;
         let first_value = self.first_value.map(|parts| parts.into_iter().map(StoredPart::load).collect());
-        let provenance = match self.provenance {
-            None => Provenance::Unknown,
-            Some(StoredProvenance::Graph) => Provenance::Graph,
-            Some(StoredProvenance::Checkpoint { workspace, id }) => Provenance::Checkpoint { workspace, id },
-            Some(StoredProvenance::File(stamp)) => Provenance::File(stamp),
-        };
+        let provenance = self.provenance.map_or(Provenance::Unknown, StoredProvenance::load);
+        let before_fork = self.before_fork.into_iter().map(StoredProvenance::load).collect();
+        let made_after = self.made_after.map(StepNumber);
         let named_source = self.named_source.map(|(location, name)| NamedSource { location, name });
-        Ok(Arc::new(Declaration { variable, first_value, provenance, named_source }))
+        Ok(Arc::new(Declaration { variable, first_value, provenance, named_source, before_fork, made_after }))
     }
 }
 

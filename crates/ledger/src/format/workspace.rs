@@ -293,7 +293,7 @@ pub fn encode_manifest_with(metadata: &Metadata, reserved: StepNumber, indexes: 
     };
     let has_repair = metadata.checkpoints.iter().any(|it| it.inherited_digest.is_some());
     let has_reports = !metadata.loops.reported.is_empty();
-    let version = match stored.declarations.iter().any(StoredDeclaration::names_its_source) {
+    let version = match stored.declarations.iter().any(StoredDeclaration::needs_version_9) {
         true => 9,
         false if has_repair || has_reports => 8,
         false => USUAL_VERSION,

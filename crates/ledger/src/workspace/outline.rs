@@ -59,7 +59,23 @@ impl WorkspaceState {
             let is_unused = self.unused_variables.contains(&id);
             Some(Remade { name: drop.name.to_string(), dropped_after: drop.after, is_unused })
         });
-        remade.collect()
+        remade.chain(self.made_among_forgotten_drops()).collect()
+    }
+
+    /// A variable that was made after some step may have taken the name of one whose drop has been forgotten.
+    fn made_among_forgotten_drops(&self) -> impl Iterator<Item = Remade> {
+        let drops = &self.metadata.drops;
+        let named: BTreeSet<_> =
+            drops.kept.iter().filter(|it| !it.was_replaced).map(|it| &*it.name).collect();
+        self.metadata.catalog.iter().filter_map(move |(id, entry)| {
+            let dropped_after = entry.declaration.made_after?.min(drops.forgotten);
+            let (name, is_unused) = (entry.name(), self.unused_variables.contains(id));
+            (dropped_after > StepNumber(0) && !named.contains(name)).then(|| Remade {
+                name: name.into(),
+                dropped_after,
+                is_unused,
+            })
+        })
     }
 }
 

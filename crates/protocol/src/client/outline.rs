@@ -43,7 +43,7 @@ pub struct KeySeries {
 pub struct Remade {
     /// That name.
     pub name: String,
-    /// The last step that stood at the drop.
+    /// The last step that stood at the drop, or the latest that it can have been if the drop is forgotten.
     pub dropped_after: StepNumber,
     /// Whether it is known that no step has read or written the new variable.
     pub is_unused: bool,

@@ -178,6 +178,12 @@ pub struct VariableInfo {
     /// How its graph named the source of its first value, if that is recorded.
     #[serde(default)]
     pub named_source: Option<NamedSource>,
+    /// If it is a fork's, how it first began and then the earlier forks that it has been through.
+    #[serde(default)]
+    pub before_fork: Vec<Provenance>,
+    /// The last step that stood when it was made, unless an earlier release made it.
+    #[serde(default)]
+    pub made_after: Option<crate::StepNumber>,
 }
 
 /// Fills in the steps and the keys of any losses in the leader's answer.

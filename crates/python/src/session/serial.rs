@@ -106,6 +106,8 @@ impl PyInterpreter {
             standbys: Vec::new(),
             provenance: Default::default(),
             named_source: None,
+            before_fork: Vec::new(),
+            made_after: Some(Default::default()),
             replaces_saved: false,
             role: Some(variable.role),
             name: variable.name.clone(),

@@ -79,6 +79,7 @@ struct NewVariable {
     role: Role,
     provenance: Provenance,
     named_source: Option<NamedSource>,
+    before_fork: Vec<Provenance>,
     /// The positions of its ranges.
     ranges: Range<usize>,
     /// If it is linked, which of those gives each of its parts. They keep their source's order, and so have no more layers than that.
@@ -198,7 +199,7 @@ impl Imports {
     /// What to put in the catalog for a variable, if its copy is complete.
     pub fn declaration(&self, step: Fingerprint, variable: &Variable) -> Option<Declaration> {
         let job = self.jobs.get(&step).filter(|job| job.failure.is_none() && job.is_done())?;
-        let NewVariable { init, role, provenance, named_source, ranges, link_order } =
+        let NewVariable { init, role, provenance, named_source, before_fork, ranges, link_order } =
             job.variables.get(&variable.name)?;
         let (init, role, mut provenance) = (init.clone(), *role, provenance.clone());
         let mut lists = Vec::from_iter(job.ranges[ranges.clone()].iter().map(|it| it.parts.iter().flatten()));
@@ -215,6 +216,8 @@ impl Imports {
             first_value: Some(parts.into()),
             provenance,
             named_source: named_source.clone(),
+            before_fork: before_fork.clone(),
+            made_after: None,
         })
     }
 
@@ -470,11 +473,19 @@ impl Job {
             (Role::Unknown, Some((_, saved))) => saved.declaration.variable.role,
             (role, _) => role,
         };
+        let (named_source, before_fork) = match variable.import().zip(saved) {
+            _ if cx.ledger.log_version() < 13 => (None, Vec::new()),
+            Some((import, (metadata, SavedVariable { declaration, .. }))) if import.is_fork => {
+                (declaration.named_source.clone(), declaration.past_for_fork(metadata.fork.is_some()))
+            }
+            _ => (variable.import().and_then(named_source), Vec::new()),
+        };
         let new = NewVariable {
             init: init.clone(),
             role,
             provenance,
-            named_source: variable.import().and_then(named_source).filter(|_| cx.ledger.log_version() >= 13),
+            named_source,
+            before_fork,
             ranges: first..self.ranges.len(),
             link_order,
         };

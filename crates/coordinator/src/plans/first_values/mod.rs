@@ -307,10 +307,9 @@ impl FirstValues {
             }
             let (init, first_value) = (import.rest.clone(), Some(parts.clone().into()));
             return Ok(Declaration {
-                variable: Variable { init, ..variable },
                 first_value,
                 provenance: Provenance::Graph,
-                named_source: None,
+                ..Declaration::new(Variable { init, ..variable })
             });
         }
         if let Some(declaration) = self.imports.declaration(step, &variable) {

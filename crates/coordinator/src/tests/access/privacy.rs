@@ -40,7 +40,7 @@ fn a_user_is_told_that_a_workspace_is_of_a_newer_format_and_not_that_it_is_damag
     manifests.for_each(|bytes| bytes.insert("stepwise manifest ".len(), b'9'));
     lose_log_and_agents(&mut world);
     let Err(Error::Checkpoint(refusal)) = open_as(&mut world, Some("ada"), None) else { panic!() };
-    assert!(refusal.contains("in version 97 of the format") && !refusal.contains("damaged"), "{refusal}");
+    assert!(refusal.contains("in version 99 of the format") && !refusal.contains("damaged"), "{refusal}");
 }
 
 #[test]
