@@ -183,5 +183,5 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 ## Bugs
 
-[`bugs/`](bugs) has a note on each bug: how it showed, its cause, what was tried, and its test. The notes that say
+[`bugs/`](bugs) has a note on each bug: how it showed, its cause, what was tried, and its test. They are [listed by cause](bugs-by-cause.md). The notes that say
 **Still open.** are those of [the known issues](../README.md#known-issues).
