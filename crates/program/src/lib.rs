@@ -12,7 +12,7 @@ mod takeover;
 
 pub use backups::{Backup, Repeats, Seat};
 pub use place::{MachineId, Place, TaskId, TaskSpec};
-pub use placer::{Cover, Exchange, ExchangeForm, Placer};
+pub use placer::{Cover, Exchange, ExchangeForm, OwnersOn, Placer};
 pub use plan::{Homes, MachinePlan, Standbys};
 pub use precedent::{Choices, Precedent};
 pub use program::{

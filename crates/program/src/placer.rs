@@ -45,6 +45,8 @@ pub struct Exchange {
     pub form: Option<ExchangeForm>,
     /// How many owners it has, if it is flat or nested.
     pub owners: Option<u32>,
+    /// Where those are.
+    pub owners_on: Option<OwnersOn>,
     /// The most machines that run replicas, twins among them. New shards then keep off no machine for its stalls.
     pub machines: Option<u32>,
     /// What repeats the work of a machine that is late.
@@ -68,6 +70,19 @@ pub enum ExchangeForm {
     Nested,
     /// Rows as in [`ExchangeForm::Direct`]. Dense variables have owners on the machines that hold the rows, and share their frames.
     Striped,
+}
+
+/// The machines that a flat or nested exchange has its owners on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OwnersOn {
+    /// The steadiest of those that run replicas. Their replicas then have no backups.
+    #[default]
+    Replicas,
+    /// The steadiest of all, which replicas leave to them if there are enough others.
+    Idle,
+    /// Those that hold the tables.
+    Holders,
 }
 
 /// What repeats the work of a machine's replicas, so that a step need not wait for that machine.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
 
-use crate::{Cover, ExchangeForm, Homes, TaskId};
+use crate::{Cover, ExchangeForm, Homes, OwnersOn, TaskId};
 
 /// The decisions behind a plan. It is far smaller than the plan, and only advice: any precedent gives a correct plan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +37,9 @@ pub struct Choices {
     /// The number of owners, if the client has fixed it.
     #[serde(default)]
     pub owners: Option<u32>,
+    /// Where they are.
+    #[serde(default)]
+    pub owners_on: OwnersOn,
     /// What repeats the work of a machine that is late.
     #[serde(default)]
     pub cover: Cover,
@@ -49,7 +52,7 @@ impl From<ExchangeForm> for Choices {
             prefers_relays: false,
             leaves_rows: false,
             thinning: 0,
-            owners: None,
+            owners: None, owners_on: OwnersOn::Replicas,
             cover: Cover::None,
         }
     }

@@ -9,6 +9,7 @@ from typing import Literal
 from stepwise.errors import InvalidRequest
 
 FORMS = ("direct", "striped", "flat", "nested")
+SEATS = ("replicas", "idle", "holders")
 COVERS = ("none", "pairs", "backups")
 PLACERS = ("cost", "wide", "greedy", "round_robin", *FORMS)
 _ALL_MACHINES = 2**32 - 1
@@ -26,14 +27,16 @@ class Exchange:
     """`"direct"`, `"striped"`, `"flat"` or `"nested"`."""
     owners: int | None = None
     """How many machines are owners, in the last two forms."""
+    owners_on: str | None = None
+    """Whether those are machines that run `"replicas"`, `"idle"` ones, or the tables' `"holders"`."""
     machines: int | Literal["all"] | None = None
     """The most machines that run replicas."""
     cover: str | None = None
     """What repeats a late machine's replicas: `"none"`, `"pairs"` or `"backups"`."""
 
     def __post_init__(self) -> None:
-        for name, value, known in (("form", self.form, FORMS), ("cover", self.cover, COVERS)):
-            if value is not None and value not in known:
+        for name, known in (("form", FORMS), ("owners_on", SEATS), ("cover", COVERS)):
+            if (value := getattr(self, name)) is not None and value not in known:
                 raise InvalidRequest(f"an exchange's {name} must be one of {known}, not {value!r}")
         machines = None if self.machines == "all" else self.machines
         for name, count, least in (("owners", self.owners, 2), ("machines", machines, 1)):

@@ -57,6 +57,7 @@ class Options:
     fewer_machines: bool = False
     machines_used: int | None = None
     owners: int | None = None
+    owners_on: str | None = None
     cover: str | None = None
     users: int = 60
     hostile: bool = False
@@ -114,10 +115,10 @@ class Options:
         # A hand placement is in the graph, and leaves the placer only the optimizer and a few operations.
         placer = "cost" if self.placer == "hand" else self.placer
         is_wide = not self.fewer_machines and (placer in FORMS or self.name in DELAYED)
-        if self.machines_used or self.owners or self.cover:
+        if self.machines_used or self.owners or self.owners_on or self.cover:
             machines: int | Literal["all"] | None = self.machines_used or ("all" if is_wide else None)
             form = placer if placer in FORMS else None
-            return Exchange(form=form, owners=self.owners, machines=machines, cover=self.cover)
+            return Exchange(form=form, owners=self.owners, owners_on=self.owners_on, machines=machines, cover=self.cover)
         return "wide" if placer == "cost" and is_wide else placer
 
     @property

@@ -37,7 +37,8 @@ pub(crate) fn choose_hosts(
     // A guest would hold up the chain on a machine that owns rows.
     hosts.sort_by_key(|host| (parts.get(host).map(|part| part.is_bound), unsteadiness(host)));
     let idle = hosts.partition_point(|host| !parts.contains_key(host));
-    let most_idle = most_machines.saturating_sub(hosts.len() - idle).min(idle);
+    let busy = hosts[idle..].iter().filter(|host| !parts[host].nodes.is_empty()).count();
+    let most_idle = most_machines.saturating_sub(busy).min(idle);
     hosts.drain(most_idle..if is_always_awake { hosts.len() } else { idle });
 
     let mut chooser =

@@ -1,7 +1,7 @@
 //! Chooses the settings of a step's exchange, and how many machines its replicas use, by the forecasts of drafts.
 
 use stepwise_graph::GraphError;
-use stepwise_program::{Choices, Cover, Exchange, ExchangeForm, Placer};
+use stepwise_program::{Choices, Cover, Exchange, ExchangeForm, OwnersOn, Placer};
 
 use super::{Draft, Drafter, Placed};
 use crate::lower::{Breadth, Ownable};
@@ -104,6 +104,7 @@ impl Drafter<'_> {
                     leaves_rows,
                     thinning: rng.below(4) as i8 - 1,
                     owners: None,
+ owners_on: [OwnersOn::Replicas, OwnersOn::Idle, OwnersOn::Holders][Rng(!seed).below(3)],
                     cover: [Cover::Pairs, Cover::Backups, Cover::None][rng.below(3)],
                 }])
             }
@@ -113,17 +114,19 @@ impl Drafter<'_> {
 
     /// The placement on ever more machines, each with the exchanges that are worth drafting.
     fn candidates(&self, placed: Placed, asked: Exchange) -> Vec<(Vec<Choices>, Placed)> {
-        let (flow, cluster, cover) = (self.flow, self.cluster, asked.cover.unwrap_or_default());
+        let (flow, cluster, owners) = (self.flow, self.cluster, asked.owners);
+        let (cover, owners_on) = (asked.cover.unwrap_or_default(), asked.owners_on.unwrap_or_default());
+        let as_asked = |choices| Choices { owners, owners_on, cover, ..choices };
         let is_vast = placed.ownable.forms().contains(&ExchangeForm::Striped)
             && placed.ownable.breadths().all(Breadth::suits_stripes);
-        let widest = placed.placement.within(asked.machines, cover, None, flow, cluster);
+        let widest = placed.placement.within(asked.machines, as_asked(ExchangeForm::Flat.into()), None, flow, cluster);
         let pack =
             |wider: &Placement| asked.machines.is_none().then(|| wider.packed(flow, cluster)).flatten();
         let with_choices = |placement: Placement| {
             let (ownable, standbys) = (Ownable::find(flow, &placement), placed.standbys.clone());
             let placed = Placed { ownable, placement, standbys };
             let forms = self.forms(&placed, asked.form, is_vast).into_iter();
-            (forms.map(|it| Choices { owners: asked.owners, cover, ..it }).collect(), placed)
+            (forms.map(as_asked).collect(), placed)
         };
         Vec::from_iter(std::iter::successors(Some(widest), pack))
             .into_iter()

@@ -49,6 +49,8 @@ pub(crate) struct Placement {
     pub tasks: Vec<Option<TaskId>>,
     /// For each task of the cluster, the memory that shards leave.
     pub free_bytes: Vec<u64>,
+    /// The machines that packed replicas leave to owners.
+    pub set_aside: BTreeSet<MachineId>,
 }
 
 /// New shards avoid the `shunned` machines, and those that lag by `borne_lag` or more. If `is_cautious`, it allows memory for every tensor at once.
@@ -80,7 +82,7 @@ pub(crate) fn place(
     let spreads = replicas::place(flow, &mut room, &mut constraints, None)?;
     let root = choose_root(flow, &mut room, &homes, &spreads);
     let placement =
-        Placement { root, homes, spreads, tasks: Vec::new(), free_bytes: room.free_bytes.clone() };
+        Placement { root, homes, spreads, tasks: Vec::new(), free_bytes: room.free_bytes.clone(), set_aside: BTreeSet::new() };
     let affinity = Some(&affinity).filter(|_| placer == Placer::Cost);
     let mut setting = Setting {
         flow,

@@ -47,8 +47,8 @@ pub(crate) fn repair(
             let spreads = replicas::place(flow, &mut room, &mut constraints, None).ok()?;
             let (root, homes, tasks, free_bytes) =
                 (cluster.tasks[0].id.machine, Vec::new(), Vec::new(), Vec::new());
-            let even = Placement { root, homes, spreads, tasks, free_bytes };
-            let widest = even.within(machines, precedent.choices.cover, Some(precedent), flow, cluster);
+            let even = Placement { root, homes, spreads, tasks, free_bytes, set_aside: BTreeSet::new() };
+            let widest = even.within(machines, precedent.choices, Some(precedent), flow, cluster);
             let chosen =
                 if machines.is_none() { widest.packed_like(precedent, flow, cluster) } else { widest };
             chosen.with_shares(flow, cluster).spreads
@@ -72,7 +72,7 @@ pub(crate) fn repair(
         };
         tasks[id.index()] = Some(task);
     }
-    Some(Placement { root, homes, spreads, tasks, free_bytes: room.free_bytes })
+    Some(Placement { root, homes, spreads, tasks, free_bytes: room.free_bytes, set_aside: BTreeSet::new() })
 }
 
 /// For each task of a machine that has been left with no replica and no shard, the task that now has one of its replicas.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, TaskKind};
-use stepwise_program::{Cover, Homes, MachineId, Precedent, TaskId};
+use stepwise_program::{Choices, Cover, Homes, MachineId, OwnersOn, Precedent, TaskId};
 use stepwise_trace::lag::CRAWLING_LAG;
 
 use super::shares::{self, Crew, Tower};
@@ -24,6 +24,8 @@ const WORTH_FEWER_MACHINES: f64 = 0.95;
 /// With pairs, replicas take at most this share of the machines. It is over a half, or the loss of one machine could halve their number.
 /// The steadiest then do without twins.
 const MOST_SHARE_FOR_PAIRS: f64 = 0.57;
+/// For owners on machines of their own, one in this many is set aside.
+const MACHINES_FOR_AN_IDLE_OWNER: usize = 4;
 /// A machine that has replicas already counts as this much less late than it is, so that noise moves none.
 pub(super) const FOR_AN_INCUMBENT: f64 = 0.5;
 /// With fewer parameter machines than this, all are given shards however their hosts stall them.
@@ -64,40 +66,61 @@ impl Placement {
     /// Raises the replicas on each machine to a power of two, so that at least a third of their machines are left out. Gives `None`
     /// if the stalls that this avoids would not even make up for the longer work.
     pub fn packed(&self, flow: &Flow, cluster: &Cluster) -> Option<Self> {
-        let pack = |_, spread: &[TaskId], tower: Tower| pack_tighter(spread, tower, &[], cluster, flow.costs);
+        let pack = |_, spread: &[TaskId], tower: Tower| pack_tighter(spread, tower, (&[], &self.set_aside), cluster, flow.costs);
         let packed = self.clone().respread(flow, pack).with_shares(flow, cluster);
         (packed.work_and_stalls(flow) < WORTH_FEWER_MACHINES * self.work_and_stalls(flow)).then_some(packed)
     }
 
     /// Packs the replicas so that they and any twins take no more than so many machines, or than there are.
     pub fn within(
-        self,
+        mut self,
         machines: Option<u32>,
-        cover: Cover,
+        Choices { cover, owners, owners_on, .. }: Choices,
         precedent: Option<&Precedent>,
         flow: &Flow,
         cluster: &Cluster,
     ) -> Self {
         let computing =
             cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare);
-        let (asked, all) = (machines.map_or(usize::MAX, |it| it as usize), machines_of(computing).len());
-        let most = match cover {
-            Cover::Pairs => (asked / 2).min((all as f64 * MOST_SHARE_FOR_PAIRS) as usize),
-            Cover::None | Cover::Backups => asked,
+        let (asked, mut others) = (machines.map_or(usize::MAX, |it| it as usize), machines_of(computing));
+        if owners_on == OwnersOn::Idle {
+            others.sort_by_key(|&machine| flow.costs.unsteadiness(machine).to_bits());
+            let count = owners.map_or(others.len() / MACHINES_FOR_AN_IDLE_OWNER, |it| it as usize);
+            self.set_aside = others.drain(..count.min(others.len() / 2)).collect();
+        }
+        let most = match (cover, owners_on) {
+            (Cover::Pairs, _) => (asked / 2).min((others.len() as f64 * MOST_SHARE_FOR_PAIRS) as usize),
+            (_, OwnersOn::Idle) => asked.min(others.len()),
+            _ => asked,
         };
+        let set_aside = self.set_aside.clone();
         self.respread(flow, |first, spread, tower| {
             let before = precedent.and_then(|it| it.spread_of(&[first])).unwrap_or_default();
             let each = spread.len().div_ceil(most.max(1)).next_power_of_two();
             let crews = Crew::all_in(spread, tower, cluster, flow.costs);
-            (crews.len() > most).then(|| pack(crews, (spread.len(), each), before, flow.costs))
+            (crews.len() > most).then(|| pack(crews, (spread.len(), each), (before, &set_aside), flow.costs))
         })
+    }
+
+    /// The compute machines that have no replica and no shard, and are not late. The steadiest come first.
+    pub fn idle_machines(&self, cluster: &Cluster, costs: &Costs) -> Vec<MachineId> {
+        let spreads = self.spreads.iter().flatten().map(|it| (Arc::as_ptr(it), it));
+        let spreads = FxHashMap::from_iter(spreads);
+        let used = spreads.values().flat_map(|it| it.iter()).chain(self.homes.iter().flatten());
+        let used = BTreeSet::from_iter(used.map(|task| task.machine));
+        let computing = cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare);
+        let mut idle = machines_of(computing);
+        idle.retain(|&machine| !used.contains(&machine) && !costs.measure(machine).is_late());
+        idle.sort_by_key(|&machine| costs.unsteadiness(machine).to_bits());
+        idle
     }
 
     /// Packs the replicas on about as many machines as a precedent had, and leaves as many as it can where they were.
     pub(super) fn packed_like(self, precedent: &Precedent, flow: &Flow, cluster: &Cluster) -> Self {
+        let set_aside = self.set_aside.clone();
         self.respread(flow, |first, spread, tower| {
             let before = precedent.spread_of(&[first]).filter(|before| before.len() == spread.len())?;
-            let pack = |spread: &[TaskId]| pack_tighter(spread, tower, before, cluster, flow.costs);
+            let pack = |spread: &[TaskId]| pack_tighter(spread, tower, (before, &set_aside), cluster, flow.costs);
             let distance = |spread: &Vec<TaskId>| {
                 (count_machines(spread) as f64 / count_machines(before) as f64).ln().abs().to_bits()
             };
@@ -160,13 +183,13 @@ impl Placement {
 fn pack_tighter(
     spread: &[TaskId],
     tower: Tower,
-    before: &[TaskId],
+    seating: (&[TaskId], &BTreeSet<MachineId>),
     cluster: &Cluster,
     costs: &Costs,
 ) -> Option<Vec<TaskId>> {
     let crews = Crew::all_in(spread, tower, cluster, costs);
     let each = (3 * spread.len()).div_ceil(2 * crews.len()).next_power_of_two();
-    (crews.len() > MOST_MACHINES_UNPACKED).then(|| pack(crews, (spread.len(), each), before, costs))
+    (crews.len() > MOST_MACHINES_UNPACKED).then(|| pack(crews, (spread.len(), each), seating, costs))
 }
 
 /// The machines that would finish soonest get so many replicas `each`: those that they had `before`, or else the best come last, as
@@ -174,13 +197,14 @@ fn pack_tighter(
 fn pack(
     mut crews: Vec<Crew>,
     (replicas, each): (usize, usize),
-    before: &[TaskId],
+    (before, set_aside): (&[TaskId], &BTreeSet<MachineId>),
     costs: &Costs,
 ) -> Vec<TaskId> {
     let incumbents = BTreeSet::from_iter(before.iter().map(|task| task.machine));
     crews.sort_by_cached_key(|crew| {
         let weight = if incumbents.contains(&crew.machine()) { FOR_AN_INCUMBENT } else { 1.0 };
-        (crew.seconds_for(each) + weight * costs.unsteadiness(crew.machine())).to_bits()
+        let seconds = crew.seconds_for(each) + weight * costs.unsteadiness(crew.machine());
+        (set_aside.contains(&crew.machine()), seconds.to_bits())
     });
     crews.truncate(replicas.div_ceil(each));
     let mut incumbent = |seat: usize| {

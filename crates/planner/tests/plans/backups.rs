@@ -106,7 +106,7 @@ fn covered(step: &Step, cluster: &Cluster, exchange: Exchange, costs: &Costs) ->
 
 pub fn flat(cover: Cover, owners: u32) -> Exchange {
     let (form, machines) = (Some(ExchangeForm::Flat), Some(Exchange::ALL_MACHINES));
-    Exchange { form, owners: Some(owners), machines, cover: Some(cover) }
+    Exchange { form, owners: Some(owners), owners_on: None, machines, cover: Some(cover) }
 }
 
 /// The plan in which each idle host runs its guest in place of the machine whose part that is.

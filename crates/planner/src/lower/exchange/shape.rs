@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::f64::consts::SQRT_2;
 
-use stepwise_program::{Choices, Place};
+use stepwise_program::{Choices, MachineId, Place};
 
 use super::hosts::Subtree;
 use super::tree::{Ends, Level, Shape};
@@ -115,6 +115,17 @@ impl Shape {
         Self { levels, ends: Ends::Among(wanted / sets * sets) }
     }
 
+    /// The same with its owners on the first of these machines, if there are enough.
+    pub fn ending_on(self, mut machines: Vec<MachineId>) -> Self {
+        match self.ends {
+            Ends::Among(count) if count <= machines.len() => {
+                machines[..count].sort_unstable();
+                Self { ends: Ends::At(machines[..count].iter().copied().map(Place::Agent).collect()), ..self }
+            }
+            _ => self,
+        }
+    }
+
     /// From one site to the ends of this shape. Owners among the replicas have frames for every holder anyway.
     pub fn through_deputies(&self, ends: impl Iterator<Item = Place>) -> Self {
         let level = match &self.ends {
@@ -150,7 +161,7 @@ fn count_flat_owners(machines: usize, bytes: u64, costs: &Costs) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use stepwise_program::{ExchangeForm, MachineId};
+    use stepwise_program::ExchangeForm;
 
     use super::super::tree::Tree;
     use super::*;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::{NodeId, Op, Pure, UpdateKind, Value, VariableRef};
-use stepwise_program::{Action, ExchangeForm, MachineId, Place, Register, TaskId};
+use stepwise_program::{Action, ExchangeForm, MachineId, OwnersOn, Place, Register, TaskId};
 use stepwise_tensor::Tensor;
 
 use self::families::{Family, Rows, has_rows_of};
@@ -130,7 +130,12 @@ impl Lowering<'_> {
             // Where the form is not possible, it takes the other.
             let is_nested = family.can_have(ExchangeForm::Nested)
                 && (form == ExchangeForm::Nested || !family.can_have(form));
-            Shape::to_owners(family.machines(), (is_nested, self.choices), bytes, self.flow.costs)
+            let shape = Shape::to_owners(family.machines(), (is_nested, self.choices), bytes, self.flow.costs);
+            match (self.choices.owners_on, ownable.holders_of(family)) {
+                (OwnersOn::Idle, _) => shape.ending_on(self.placement.idle_machines(self.cluster, self.flow.costs)),
+                (OwnersOn::Holders, Some(holders)) if !is_nested => Shape::straight_to(holders.iter().copied().map(Place::Agent)),
+                _ => shape,
+            }
         };
         let network = Network { tree: self.tree(&leaves, shape.clone()), shape, bytes };
         self.owners.networks.insert(family.spread.clone(), network.clone());
