@@ -9,7 +9,9 @@ use std::time::Instant;
 use stepwise_encoding::Encoding;
 use stepwise_graph::{Step, TaskKind};
 use stepwise_planner::{Cluster, Costs, Plan, Request, Task};
-use stepwise_program::{Action, ExchangeForm, MachineId, Place, Placer, TaskId, TaskSpec};
+use stepwise_program::{
+    Action, Cover, Exchange, ExchangeForm, MachineId, OwnersOn, Place, Placer, TaskId, TaskSpec,
+};
 
 /// What steps were seen to lose to the machines of a crowded cloud.
 const LATENESS_MS: [f64; 11] = [0.43, 0.06, 1.27, 0.22, 0.83, 0.13, 1.89, 0.33, 0.59, 1.07, 0.1];
@@ -48,6 +50,16 @@ fn main() {
 }
 
 fn placer(name: &str) -> Placer {
+    let flat = |cover, owners_on| {
+        let (form, machines) = (Some(ExchangeForm::Flat), Some(Exchange::ALL_MACHINES));
+        Placer::Exchange(Exchange {
+            form,
+            machines,
+            cover: Some(cover),
+            owners_on: Some(owners_on),
+            owners: None,
+        })
+    };
     match name {
         "cost" => Placer::Cost,
         "wide" => Placer::Wide,
@@ -55,6 +67,10 @@ fn placer(name: &str) -> Placer {
         "striped" => Placer::CostWith(ExchangeForm::Striped),
         "flat" => Placer::CostWith(ExchangeForm::Flat),
         "nested" => Placer::CostWith(ExchangeForm::Nested),
+        "pairs" => flat(Cover::Pairs, OwnersOn::Replicas),
+        "backups" => flat(Cover::Backups, OwnersOn::Replicas),
+        "apart" => flat(Cover::Backups, OwnersOn::Idle),
+        "holders" => flat(Cover::Backups, OwnersOn::Holders),
         _ => panic!("there is no placer {name}"),
     }
 }

@@ -52,7 +52,8 @@ impl From<ExchangeForm> for Choices {
             prefers_relays: false,
             leaves_rows: false,
             thinning: 0,
-            owners: None, owners_on: OwnersOn::Replicas,
+            owners: None,
+            owners_on: OwnersOn::Replicas,
             cover: Cover::None,
         }
     }

@@ -118,7 +118,9 @@ class Options:
         if self.machines_used or self.owners or self.owners_on or self.cover:
             machines: int | Literal["all"] | None = self.machines_used or ("all" if is_wide else None)
             form = placer if placer in FORMS else None
-            return Exchange(form=form, owners=self.owners, owners_on=self.owners_on, machines=machines, cover=self.cover)
+            return Exchange(
+                form=form, owners=self.owners, owners_on=self.owners_on, machines=machines, cover=self.cover
+            )
         return "wide" if placer == "cost" and is_wide else placer
 
     @property

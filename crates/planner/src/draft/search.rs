@@ -104,7 +104,7 @@ impl Drafter<'_> {
                     leaves_rows,
                     thinning: rng.below(4) as i8 - 1,
                     owners: None,
- owners_on: [OwnersOn::Replicas, OwnersOn::Idle, OwnersOn::Holders][Rng(!seed).below(3)],
+                    owners_on: [OwnersOn::Replicas, OwnersOn::Idle, OwnersOn::Holders][Rng(!seed).below(3)],
                     cover: [Cover::Pairs, Cover::Backups, Cover::None][rng.below(3)],
                 }])
             }
@@ -119,7 +119,8 @@ impl Drafter<'_> {
         let as_asked = |choices| Choices { owners, owners_on, cover, ..choices };
         let is_vast = placed.ownable.forms().contains(&ExchangeForm::Striped)
             && placed.ownable.breadths().all(Breadth::suits_stripes);
-        let widest = placed.placement.within(asked.machines, as_asked(ExchangeForm::Flat.into()), None, flow, cluster);
+        let widest =
+            placed.placement.within(asked.machines, as_asked(ExchangeForm::Flat.into()), None, flow, cluster);
         let pack =
             |wider: &Placement| asked.machines.is_none().then(|| wider.packed(flow, cluster)).flatten();
         let with_choices = |placement: Placement| {

@@ -81,8 +81,14 @@ pub(crate) fn place(
     constraints.settle_variables(flow, &room, &homes)?;
     let spreads = replicas::place(flow, &mut room, &mut constraints, None)?;
     let root = choose_root(flow, &mut room, &homes, &spreads);
-    let placement =
-        Placement { root, homes, spreads, tasks: Vec::new(), free_bytes: room.free_bytes.clone(), set_aside: BTreeSet::new() };
+    let placement = Placement {
+        root,
+        homes,
+        spreads,
+        tasks: Vec::new(),
+        free_bytes: room.free_bytes.clone(),
+        set_aside: BTreeSet::new(),
+    };
     let affinity = Some(&affinity).filter(|_| placer == Placer::Cost);
     let mut setting = Setting {
         flow,

@@ -66,7 +66,9 @@ impl Placement {
     /// Raises the replicas on each machine to a power of two, so that at least a third of their machines are left out. Gives `None`
     /// if the stalls that this avoids would not even make up for the longer work.
     pub fn packed(&self, flow: &Flow, cluster: &Cluster) -> Option<Self> {
-        let pack = |_, spread: &[TaskId], tower: Tower| pack_tighter(spread, tower, (&[], &self.set_aside), cluster, flow.costs);
+        let pack = |_, spread: &[TaskId], tower: Tower| {
+            pack_tighter(spread, tower, (&[], &self.set_aside), cluster, flow.costs)
+        };
         let packed = self.clone().respread(flow, pack).with_shares(flow, cluster);
         (packed.work_and_stalls(flow) < WORTH_FEWER_MACHINES * self.work_and_stalls(flow)).then_some(packed)
     }
@@ -108,7 +110,8 @@ impl Placement {
         let spreads = FxHashMap::from_iter(spreads);
         let used = spreads.values().flat_map(|it| it.iter()).chain(self.homes.iter().flatten());
         let used = BTreeSet::from_iter(used.map(|task| task.machine));
-        let computing = cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare);
+        let computing =
+            cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare);
         let mut idle = machines_of(computing);
         idle.retain(|&machine| !used.contains(&machine) && !costs.measure(machine).is_late());
         idle.sort_by_key(|&machine| costs.unsteadiness(machine).to_bits());
@@ -120,7 +123,8 @@ impl Placement {
         let set_aside = self.set_aside.clone();
         self.respread(flow, |first, spread, tower| {
             let before = precedent.spread_of(&[first]).filter(|before| before.len() == spread.len())?;
-            let pack = |spread: &[TaskId]| pack_tighter(spread, tower, (before, &set_aside), cluster, flow.costs);
+            let pack =
+                |spread: &[TaskId]| pack_tighter(spread, tower, (before, &set_aside), cluster, flow.costs);
             let distance = |spread: &Vec<TaskId>| {
                 (count_machines(spread) as f64 / count_machines(before) as f64).ln().abs().to_bits()
             };

@@ -130,10 +130,15 @@ impl Lowering<'_> {
             // Where the form is not possible, it takes the other.
             let is_nested = family.can_have(ExchangeForm::Nested)
                 && (form == ExchangeForm::Nested || !family.can_have(form));
-            let shape = Shape::to_owners(family.machines(), (is_nested, self.choices), bytes, self.flow.costs);
+            let shape =
+                Shape::to_owners(family.machines(), (is_nested, self.choices), bytes, self.flow.costs);
             match (self.choices.owners_on, ownable.holders_of(family)) {
-                (OwnersOn::Idle, _) => shape.ending_on(self.placement.idle_machines(self.cluster, self.flow.costs)),
-                (OwnersOn::Holders, Some(holders)) if !is_nested => Shape::straight_to(holders.iter().copied().map(Place::Agent)),
+                (OwnersOn::Idle, _) => {
+                    shape.ending_on(self.placement.idle_machines(self.cluster, self.flow.costs))
+                }
+                (OwnersOn::Holders, Some(holders)) if !is_nested => {
+                    Shape::straight_to(holders.iter().copied().map(Place::Agent))
+                }
                 _ => shape,
             }
         };
