@@ -10,7 +10,7 @@ use stepwise_tensor::Shape;
 use crate::{EarlierTasks, Measure};
 
 /// The wait for the latest machine lies between the greatest of their latenesses and the sum. It is their norm of this order.
-const LATENESS_NORM: f64 = 1.0 / 0.6;
+pub(crate) const LATENESS_NORM: f64 = 1.0 / 0.6;
 /// Every machine on a host of its own is taken to be this many seconds late, or less on a network of under a millisecond.
 const LEAST_LATENESS: f64 = 0.15e-3;
 /// So many bytes cost a virtual machine's link as much processor time as an empty frame does.
@@ -212,16 +212,21 @@ impl Costs {
         self.measure(machine).lateness + if self.has_late_machines() { least } else { 0.0 }
     }
 
-    /// What the chain loses to the latest of these machines. One that has more than its share of their frames counts for more.
+    /// What the chain loses to the latest of these machines, if none has a backup.
     pub(crate) fn lateness(&self, frames: &BTreeMap<MachineId, f64>) -> f64 {
-        if frames.len() < 2 {
-            return 0.0;
-        }
+        self.terms_of_lateness(frames).map(|(_, term)| term).sum::<f64>().powf(1.0 / LATENESS_NORM)
+    }
+
+    /// Each machine's term in that norm. One that has more than its share of the frames counts for more, and one alone for nothing.
+    pub(crate) fn terms_of_lateness(
+        &self,
+        frames: &BTreeMap<MachineId, f64>,
+    ) -> impl Iterator<Item = (MachineId, f64)> {
         let mean = frames.values().sum::<f64>() / frames.len() as f64;
-        let weighted = |(&machine, own): (_, &f64)| {
-            self.unsteadiness(machine).powf(LATENESS_NORM) * (own / mean).max(1.0)
+        let weighted = move |(&machine, own): (_, &f64)| {
+            (machine, self.unsteadiness(machine).powf(LATENESS_NORM) * (own / mean).max(1.0))
         };
-        frames.iter().map(weighted).sum::<f64>().powf(1.0 / LATENESS_NORM)
+        frames.iter().filter(|_| frames.len() > 1).map(weighted)
     }
 
     /// From end to end, between a task and its agent. The bytes stay where they are, in shared memory.

@@ -139,5 +139,8 @@ fn follow(request: &Request, precedent: &Precedent, replicas: Replicas) -> Optio
     let cluster = links.island(request.cluster, request.homes);
     let flow = flow::Flow::new(request.step, request.costs);
     let placement = place::repair(&flow, &cluster, request.homes, (precedent, replicas))?;
-    Drafter::new(request, &flow, &cluster, &links).plan(placement, Some(precedent)).ok()
+    Drafter::new(request, &flow, &cluster, &links)
+        .repairing(replicas == Replicas::Stay)
+        .plan(placement, Some(precedent))
+        .ok()
 }

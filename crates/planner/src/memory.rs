@@ -1,7 +1,5 @@
 //! Holds a plan to its tasks' memory.
 
-use std::collections::BTreeMap;
-
 use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_graph::ops::Ending;
 use stepwise_graph::{GraphError, NodeId, Op, Pure, UpdateKind};
@@ -40,27 +38,17 @@ enum Sizes {
 }
 
 /// How a plan's steps fit in its tasks' memory.
-#[derive(Clone)]
 pub(crate) struct MemoryFit {
     pub most_in_flight: u32,
     pub step: StepMemory,
     /// By how much a step is expected to pass the tasks' free memory in all, for tensors whose sizes vary.
     pub excess_bytes: u64,
-    own_bytes: BTreeMap<TaskId, u64>,
 }
 
 impl MemoryFit {
-    /// What one step holds on a task, apart from any guest.
+    /// What one step holds on a task.
     pub fn needs(&self, task: TaskId) -> u64 {
-        self.own_bytes.get(&task).copied().unwrap_or(0)
-    }
-
-    /// Counts a guest's bytes on a task, which then has room for so many steps.
-    pub fn add_guest(&mut self, task: TaskId, bytes: u64, steps: u32) {
-        self.most_in_flight = self.most_in_flight.min(steps);
-        for needs in [&mut self.step.by_task, &mut self.step.apart_from_writes] {
-            *needs.entry(task).or_default() += bytes;
-        }
+        self.step.by_task.get(&task).copied().unwrap_or(0)
     }
 }
 
@@ -81,10 +69,7 @@ pub(crate) fn order_that_fits(
     let (step, excess_bytes) = expected_memory(flow, cluster, placement, net, &by_urgency);
     let freeing =
         (most_in_flight == 1).then(|| freeing_first(net, &by_urgency)).filter(|order| fit(order).is_ok());
-    Ok((
-        freeing.unwrap_or(by_urgency),
-        MemoryFit { most_in_flight, own_bytes: step.by_task.clone(), step, excess_bytes },
-    ))
+    Ok((freeing.unwrap_or(by_urgency), MemoryFit { most_in_flight, step, excess_bytes }))
 }
 
 /// What a step should take, within what is free, and by how much it should pass that.

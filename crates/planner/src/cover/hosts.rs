@@ -1,6 +1,6 @@
 //! Chooses the machine that repeats each part. The least steady parts choose first, and each machine takes one guest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::TaskKind;
 use stepwise_program::{Backup, Cover, MachineId, Place, TaskId};
@@ -13,17 +13,17 @@ use crate::pins::Pins;
 use crate::place::Placement;
 use crate::{Cluster, Task};
 
-/// The backups, in order of part. Their memory is added to `fit`, and they cost it none of the steps that a client keeps in flight.
+/// The backups, in order of part. Their memory costs the plan none of the steps that a client keeps in flight.
 pub(crate) fn choose_hosts(
     (cover, most_machines): (Cover, usize),
     Parts(parts): &Parts,
     (flow, cluster, placement): (&Flow, &Cluster, &Placement),
     pins: &Pins,
-    fit: &mut MemoryFit,
+    fit: &MemoryFit,
 ) -> Vec<Backup> {
     let is_present = |machine| cluster.tasks.iter().any(|task| task.id.machine == machine);
     // Any machine may then have to pass launches on, and any two may have to talk.
-    if cover == Cover::None || cluster.cuts.iter().any(|&(one, other)| is_present(one) && is_present(other)) {
+    if cluster.cuts.iter().any(|&(one, other)| is_present(one) && is_present(other)) {
         return Vec::new();
     }
     let (costs, is_always_awake) = (flow.costs, cover == Cover::Pairs);
@@ -41,7 +41,7 @@ pub(crate) fn choose_hosts(
     let most_idle = most_machines.saturating_sub(busy).min(idle);
     hosts.drain(most_idle..if is_always_awake { hosts.len() } else { idle });
 
-    let mut chooser =
+    let chooser =
         Chooser { cluster, placement, pins, steps: fit.most_in_flight.min(costs.steps_in_flight), fit };
     let mut backups = Vec::new();
     // Launches pass only through the machines that a commit waits for.
@@ -50,7 +50,6 @@ pub(crate) fn choose_hosts(
             hosts.iter().position(|&host| host != part && chooser.suits(host, part, &parts[&part]))
         {
             let host = hosts.remove(at);
-            chooser.admit(host, part, &parts[&part]);
             backups.push(Backup { part, host, is_always_awake });
         }
     }
@@ -64,7 +63,7 @@ struct Chooser<'a> {
     pins: &'a Pins<'a>,
     /// Those in flight.
     steps: u32,
-    fit: &'a mut MemoryFit,
+    fit: &'a MemoryFit,
 }
 
 impl Chooser<'_> {
@@ -76,25 +75,41 @@ impl Chooser<'_> {
             to.spec.kind == from.spec.kind
                 && !to.spare
                 && nodes.iter().all(|&node| self.pins.allow(self.pins.anchor(node), &from.spec, &to.spec))
-                && self.steps_that_fit(other, self.fit.needs(own)) >= self.steps
+                && steps_that_fit(
+                    self.cluster,
+                    self.placement,
+                    other,
+                    self.fit.needs(own) + self.fit.needs(other),
+                ) >= self.steps
         })
-    }
-
-    fn admit(&mut self, host: MachineId, machine: MachineId, part: &Part) {
-        for &index in part.nodes.keys() {
-            let [own, other] = [machine, host].map(|machine| TaskId { machine, index });
-            let bytes = self.fit.needs(own);
-            self.fit.add_guest(other, bytes, self.steps_that_fit(other, bytes));
-        }
     }
 
     fn task(&self, task: TaskId) -> Option<&Task> {
         self.cluster.task(Place::Task(task))
     }
+}
 
-    fn steps_that_fit(&self, task: TaskId, guest_bytes: u64) -> u32 {
-        let free_bytes = self.cluster.position(task).map_or(0, |at| self.placement.free_bytes[at]);
-        let steps = free_bytes.checked_div(self.fit.needs(task) + guest_bytes).unwrap_or(u64::MAX);
-        steps.try_into().unwrap_or(u32::MAX)
+/// Adds the guests' memory to that of their hosts' tasks.
+pub(crate) fn count_guests(
+    backups: &[Backup],
+    cluster: &Cluster,
+    placement: &Placement,
+    fit: &mut MemoryFit,
+) {
+    let hosts = BTreeMap::from_iter(backups.iter().map(|backup| (backup.part, backup.host)));
+    for (task, bytes) in fit.step.by_task.clone() {
+        let Some(other) = hosts.get(&task.machine).map(|&machine| TaskId { machine, ..task }) else {
+            continue;
+        };
+        for needs in [&mut fit.step.by_task, &mut fit.step.apart_from_writes] {
+            *needs.entry(other).or_default() += bytes;
+        }
+        fit.most_in_flight =
+            fit.most_in_flight.min(steps_that_fit(cluster, placement, other, fit.needs(other)));
     }
+}
+
+fn steps_that_fit(cluster: &Cluster, placement: &Placement, task: TaskId, bytes: u64) -> u32 {
+    let free_bytes = cluster.position(task).map_or(0, |at| placement.free_bytes[at]);
+    free_bytes.checked_div(bytes).unwrap_or(u64::MAX).try_into().unwrap_or(u32::MAX)
 }

@@ -10,8 +10,8 @@ mod parts;
 use std::collections::BTreeSet;
 
 pub(crate) use guests::{refresh_senders, seat_guests};
-pub(crate) use hosts::choose_hosts;
-pub(crate) use parts::find_parts;
+pub(crate) use hosts::{choose_hosts, count_guests};
+pub(crate) use parts::{find_parts, tie_loose_ends};
 use stepwise_program::{Backup, MachineId};
 
 /// The machines that have a backup, and those that have nothing but guests.

@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::{NodeId, Pure};
-use stepwise_program::{Action, MachineId, Place};
+use stepwise_program::{Action, Backup, MachineId, Place};
 
 use crate::net::{Net, Size, WireId, Wires, Work};
 
 /// What each machine of a plan does.
-#[derive(Default)]
 pub(crate) struct Parts(pub BTreeMap<MachineId, Part>);
 
 #[derive(Default)]
@@ -19,8 +18,7 @@ pub(crate) struct Part {
     pub nodes: BTreeMap<u16, BTreeSet<NodeId>>,
 }
 
-/// Also sees to it that the machines which are not bound have nothing left to do once the others have all that they send.
-pub(crate) fn find_parts(net: &mut Net, root: MachineId) -> Parts {
+pub(crate) fn find_parts(net: &Net, root: MachineId) -> Parts {
     let mut parts = BTreeMap::from([(root, Part { is_bound: true, ..Part::default() })]);
     for work in &net.work {
         let part = parts.entry(work.place.machine()).or_default();
@@ -29,10 +27,16 @@ pub(crate) fn find_parts(net: &mut Net, root: MachineId) -> Parts {
             part.nodes.entry(task.index).or_default().extend(work.action.as_ref().map(|_| work.node));
         }
     }
-    let mut loose_ends = loose_ends(net);
-    loose_ends.retain(|place, _| !parts[&place.machine()].is_bound);
-    report_to_root(net, loose_ends, root);
     Parts(parts)
+}
+
+/// Sees to it that parts with backups have nothing left to do once the others have all that they send. False if that was so already.
+pub(crate) fn tie_loose_ends(net: &mut Net, backups: &[Backup], root: MachineId) -> bool {
+    let (backed, before) = (BTreeSet::from_iter(backups.iter().map(|backup| backup.part)), net.work.len());
+    let mut loose_ends = loose_ends(net);
+    loose_ends.retain(|place, _| backed.contains(&place.machine()));
+    report_to_root(net, loose_ends, root);
+    net.work.len() > before
 }
 
 fn is_bound(work: &Work) -> bool {

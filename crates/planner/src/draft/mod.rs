@@ -1,10 +1,11 @@
 //! From a placement to a plan: chooses the form of its exchange, and writes out its programs.
 
+mod backups;
 mod search;
 
 use rustc_hash::FxHashSet;
 use stepwise_graph::GraphError;
-use stepwise_program::{Backup, Choices, Cover, Homes, Standbys};
+use stepwise_program::{Backup, Choices, Homes, Standbys};
 
 use crate::flow::Flow;
 use crate::links::Links;
@@ -28,6 +29,8 @@ pub(crate) struct Drafter<'a> {
     links: &'a Links,
     pins: Pins<'a>,
     threads: Threads,
+    /// Whether it has no time for forecasts.
+    is_repair: bool,
 }
 
 /// A placement with all that follows from it, whatever the form of its exchange.
@@ -71,7 +74,13 @@ impl<'a> Drafter<'a> {
             links,
             pins: Pins::new(request.step),
             threads: Threads::for_size(request.step.expanded_size()),
+            is_repair: false,
         }
+    }
+
+    /// The same, but it keeps all of a precedent's choices if this is a repair.
+    pub fn repairing(self, is_repair: bool) -> Self {
+        Self { is_repair, ..self }
     }
 
     /// A placement's plan, with the form of exchange that suits it best or else with that of the precedent.
@@ -133,8 +142,12 @@ impl<'a> Drafter<'a> {
         Ok((plan, placement.homes))
     }
 
-    /// Rule: a choice that is made for speed falls back if it does not fit.
     fn draft(&self, placed: &Placed, choices: Choices) -> Result<Draft, GraphError> {
+        self.add_backups(placed, self.draft_that_fits(placed, choices)?)
+    }
+
+    /// Rule: a choice that is made for speed falls back if it does not fit.
+    fn draft_that_fits(&self, placed: &Placed, choices: Choices) -> Result<Draft, GraphError> {
         let quick = self.draft_with(placed, choices, Holders::Help);
         let excess = |draft: &Result<Draft, _>| draft.as_ref().map_or(u64::MAX, |it| it.fit.excess_bytes);
         if excess(&quick) == 0 {
@@ -155,26 +168,20 @@ impl<'a> Drafter<'a> {
             self.request.memory_limit,
         );
         let net = partition::insert_transfers(net, links, costs);
-        let mut net = partition::mirror_writes(net, &placed.standbys, links, costs);
+        let net = partition::mirror_writes(net, &placed.standbys, links, costs);
         partition::check_stages(flow, &net)?;
-        let parts =
-            (choices.cover != Cover::None).then(|| cover::find_parts(&mut net, placed.placement.root));
+        self.arrange(placed, choices, net)
+    }
+
+    /// Orders a net's work and bundles its moves.
+    fn arrange(&self, placed: &Placed, choices: Choices, net: Net) -> Result<Draft, GraphError> {
+        let (&Self { flow, cluster, .. }, costs) = (self, self.request.costs);
         let fit = || {
             let order = predict::by_urgency(&net, costs);
             memory::order_that_fits(flow, cluster, &placed.placement, &net, order)
         };
         let (fit, messages) = self.threads.join(fit, || partition::bundle(&net));
-        let (order, mut fit) = fit?;
-        let most =
-            self.request.placer.exchange().and_then(|it| it.machines).map_or(usize::MAX, |it| it as usize);
-        let setting = (flow, cluster, &placed.placement);
-        let backups = cover::choose_hosts(
-            (choices.cover, most),
-            &parts.unwrap_or_default(),
-            setting,
-            &self.pins,
-            &mut fit,
-        );
-        Ok(Draft { choices, net, messages, order, fit, backups })
+        let (order, fit) = fit?;
+        Ok(Draft { choices, net, messages, order, fit, backups: Vec::new() })
     }
 }

@@ -104,11 +104,15 @@ impl Placement {
         })
     }
 
+    /// The task of each replica, once for all the nodes that share them.
+    pub fn distinct_spreads(&self) -> impl Iterator<Item = &[TaskId]> {
+        let mut seen = BTreeSet::new();
+        self.spreads.iter().flatten().filter(move |it| seen.insert(it.as_ptr())).map(|it| &it[..])
+    }
+
     /// The compute machines that have no replica and no shard, and are not late. The steadiest come first.
     pub fn idle_machines(&self, cluster: &Cluster, costs: &Costs) -> Vec<MachineId> {
-        let spreads = self.spreads.iter().flatten().map(|it| (Arc::as_ptr(it), it));
-        let spreads = FxHashMap::from_iter(spreads);
-        let used = spreads.values().flat_map(|it| it.iter()).chain(self.homes.iter().flatten());
+        let used = self.distinct_spreads().flatten().chain(self.homes.iter().flatten());
         let used = BTreeSet::from_iter(used.map(|task| task.machine));
         let computing =
             cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare);

@@ -1,0 +1,50 @@
+//! Gives a draft the backups that are asked for, or else those that should pay.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use stepwise_graph::GraphError;
+use stepwise_program::{Choices, Cover};
+
+use super::{Draft, Drafter, Placed};
+use crate::cover;
+
+/// Backups are chosen unasked only for replicas on so many machines. A part is seen to be late only beside others like it, and beyond
+/// this there are relays, whose hosts would need twice the links.
+const MACHINES_WITH_BACKUPS: RangeInclusive<usize> = 4..=128;
+
+impl Drafter<'_> {
+    /// The draft has none yet, whatever its choices say.
+    pub(super) fn add_backups(&self, placed: &Placed, mut draft: Draft) -> Result<Draft, GraphError> {
+        let (asked, placement) = (self.request.placer.exchange(), &placed.placement);
+        let is_open = !self.is_repair && asked.is_some_and(|it| it.cover.is_none());
+        let is_suited = placement.distinct_spreads().any(|spread| {
+            MACHINES_WITH_BACKUPS.contains(&BTreeSet::from_iter(spread.iter().map(|task| task.machine)).len())
+        });
+        let cover = match is_open {
+            true if is_suited => Cover::Backups,
+            true => Cover::None,
+            false => draft.choices.cover,
+        };
+        let uncovered =
+            |draft: Draft| Ok(Draft { choices: Choices { cover: Cover::None, ..draft.choices }, ..draft });
+        if cover == Cover::None {
+            return uncovered(draft);
+        }
+        let most_machines = asked.and_then(|it| it.machines).map_or(usize::MAX, |it| it as usize);
+        let (parts, setting) =
+            (cover::find_parts(&draft.net, placement.root), (self.flow, self.cluster, placement));
+        let backups = cover::choose_hosts((cover, most_machines), &parts, setting, &self.pins, &draft.fit);
+        if is_open
+            && (backups.is_empty()
+                || !draft.model().is_quicker_with(&backups, self.cluster, self.request.costs))
+        {
+            return uncovered(draft);
+        }
+        if cover::tie_loose_ends(&mut draft.net, &backups, placement.root) {
+            draft = self.arrange(placed, draft.choices, draft.net)?;
+        }
+        cover::count_guests(&backups, self.cluster, placement, &mut draft.fit);
+        Ok(Draft { choices: Choices { cover, ..draft.choices }, backups, ..draft })
+    }
+}
