@@ -86,8 +86,8 @@ pub(super) fn core_wait(priced: &Priced) -> f64 {
     simulation.core_waits.0 / f64::from(simulation.core_waits.1.max(1))
 }
 
-/// The time per step with `window` in flight. They tend to finish in bursts, so one whole window is timed, after
-/// a first one that starts from rest.
+/// The time per step with `window` in flight. They tend to commit in bursts, so it goes from the mean time of a first window's
+/// commits to that of a later one's.
 pub(super) fn period(priced: &Priced, window: usize) -> Option<f64> {
     let jobs = priced.model.jobs.len();
     if jobs == 0 || jobs * 3 * window > EFFORT {
@@ -105,7 +105,8 @@ pub(super) fn period(priced: &Priced, window: usize) -> Option<f64> {
             commits.push(simulation.now);
         }
     }
-    Some((commits[window + timed - 1] - commits[window - 1]) / timed as f64)
+    let mean = |first: usize| commits[first..first + window].iter().sum::<f64>() / window as f64;
+    Some((mean(timed) - mean(0)) / timed as f64)
 }
 
 impl<'a> Simulation<'a> {
