@@ -16,7 +16,7 @@ mod towers;
 use std::cell::Cell;
 
 use stepwise_graph::{Initializer, Origin, Step, Variable};
-use stepwise_program::{Cover, Exchange, ExchangeForm, Placer};
+use stepwise_program::{Cover, Exchange, ExchangeForm, OwnersOn, Placer};
 use stepwise_protocol::StepNumber;
 use stepwise_protocol::client::{CompiledId, VariableInfo};
 use stepwise_tensor::{DType, Tensor};
@@ -186,6 +186,7 @@ impl Workspace {
         use ExchangeForm::{Direct, Flat, Nested, Striped};
         let recipe = |random: &mut Random| {
             let exchange = Exchange {
+                owners_on: Some(random.one_of([OwnersOn::Replicas, OwnersOn::Idle, OwnersOn::Holders])),
                 form: Some(random.one_of([Direct, Flat, Flat, Nested, Striped])),
                 owners: Some(random.one_of([1, 1, 2])),
                 machines: Some(random.one_of([4, Exchange::ALL_MACHINES])),
