@@ -134,8 +134,9 @@ fn a_standby_is_sent_the_data_and_does_not_read_it() {
 #[test]
 fn with_a_fed_batch_the_gradient_does_not_wait_for_the_loss() {
     let cluster = cluster(8, 40, 8);
+    let step = Ranker { towers: 40, rows: 9999, shards: 8, is_fed: true, ..Ranker::FULL }.step();
     let (plan, _) =
-        plan(&Ranker { towers: 40, rows: 9999, shards: 8, is_fed: true, ..Ranker::FULL }.step(), &cluster);
+        plan_with(&step, &cluster, Placer::CostWith(ExchangeForm::Flat), &Costs::default()).unwrap();
     println!("{}\n{}", plan.forecast.text, plan.description);
     // The first machine also works out the mean. Elsewhere, the losses leave with the gradients.
     for program in &towers(&plan, &cluster)[8..] {
