@@ -27,6 +27,8 @@ __all__ = ["KeyCounts", "Keyed", "KeyedEmbedding", "key_slots"]
 
 _SIGHTING_WORDS = 16
 _MOST_SIGHTINGS = 4095
+_MOST_RESERVED_ROWS = 2**26
+"""A table with a larger capacity has room only for the rows that have been written."""
 _INSERTED_BYTES = 16 << 20
 """The most rows that one step of an insertion takes."""
 
@@ -62,6 +64,7 @@ class KeyedEmbedding:
         graph: Where its variables go. The values are `name`, and the rest are `name/...`.
         name: The table's name.
         capacity: Its rows, rounded up to a multiple of 8. Keep it under half full, or some keys find no room.
+            Above 2**26, only the rows that have been written take any memory.
         width: The length of a row.
         shards: How many ranges the rows are divided into. It changes no result.
         admit_after: How often a key must be seen before it gets a row, up to 4,095.
@@ -105,6 +108,9 @@ class KeyedEmbedding:
         first, self._fresh = self._first_values(init)
         self.weight = graph.variable(name, (self.capacity, self.width), dtype, first, shards)
         """The rows. Index the table itself, and not this, to look keys up."""
+        if self.capacity > _MOST_RESERVED_ROWS:
+            graph._nodes.native.make_elastic(self.weight._index)
+            graph._elastic_rows[name] = (self.capacity, self._buckets)
         self.keys = self._part("keys", (self._buckets, WAYS), "int64", NO_KEY)
         """The key of each row, a bucket to a line."""
         self._used = self._part("used", (self.capacity,), "int32")

@@ -19,3 +19,5 @@ pub const MAX_MESSAGE_BYTES: usize = 4096;
 pub const MAX_CODE_BYTES: usize = 16 << 20;
 /// The longest name of a variable or an input.
 pub const MAX_NAME_BYTES: usize = 512;
+/// The most rows in a table by key. Its indexes take about a byte for each thousand, whether or not they have been written.
+pub const MAX_ELASTIC_ROWS: usize = 1 << 36;

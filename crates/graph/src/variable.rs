@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 use stepwise_tensor::{DType, Tensor};
 
-use crate::limits::{MAX_EMPTY_ROWS, MAX_NAME_BYTES, MAX_SHARDS};
+use crate::limits::{MAX_ELASTIC_ROWS, MAX_EMPTY_ROWS, MAX_NAME_BYTES, MAX_SHARDS};
 use crate::{
     Constraint, Cuts, GraphError, Import, Initializer, Occupancy, Origin, Part, Sharding, TensorType,
 };
@@ -50,9 +50,13 @@ pub struct Variable {
     /// What it is for. Like the initializer, this matters only to the graph that creates it.
     #[serde(default)]
     pub role: Role,
-    /// What its shards store, if it is sparse or is about to be made from one that is. What a client says here is ignored.
+    /// What its shards store, if it [grows](Self::grows) or is about to be made from one that does. What a client says here is ignored.
     #[serde(default)]
     pub occupancy: Occupancy,
+    /// Whether it has room only for the rows that have been written, and not for all. It can then be far larger than its tasks, but a write may
+    /// find no room. Like the initializer, this matters only to the graph that creates it.
+    #[serde(default)]
+    pub is_elastic: bool,
 }
 
 impl Variable {
@@ -78,6 +82,11 @@ impl Variable {
             && self.import().map_or(&self.init, |it| &it.rest).is_blank()
     }
 
+    /// Whether what it stores depends on what steps write, so that its tasks must report that.
+    pub fn grows(&self) -> bool {
+        self.is_elastic || self.is_sparse()
+    }
+
     /// Whether it has rows that can be told from blank ones.
     pub(crate) fn can_be_sparse(&self) -> bool {
         matches!(self.dtype, DType::F32 | DType::F64)
@@ -90,7 +99,7 @@ impl Variable {
         let (rows, row_bytes) =
             (self.sharding().range(shard), Tensor::bytes_for(self.dtype, self.row_shape()));
         let dense_bytes = (rows.len() as u64).saturating_mul(row_bytes.unwrap_or(usize::MAX) as u64);
-        match self.occupancy.is_known() || self.is_sparse() {
+        match self.occupancy.is_known() || self.grows() {
             true => self.occupancy.bytes_in(&rows).max(Occupancy::least_bytes(dense_bytes)),
             false => dense_bytes,
         }
@@ -161,6 +170,9 @@ impl Variable {
         }
         if !Sharding::even(rows, self.shards).allows(&self.cuts) {
             return Err(self.blame("its shards cannot be cut at those rows"));
+        }
+        if self.is_elastic && (self.shape.is_empty() || self.shape.contains(&0) || rows > MAX_ELASTIC_ROWS) {
+            return Err(self.blame(format!("it can have 1 to {MAX_ELASTIC_ROWS} rows, which are not empty")));
         }
         if !(1..=2).contains(&self.copies) {
             return Err(self.blame(format!("it can have 1 or 2 copies, not {}", self.copies)));

@@ -36,6 +36,7 @@ impl Builder {
             copies: 1,
             role: Default::default(),
             occupancy: Default::default(),
+            is_elastic: false,
             name: name.into(),
             dtype: DType::F32,
             shape: vec![6, 2],

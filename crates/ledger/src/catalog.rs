@@ -245,7 +245,7 @@ impl Declaration {
 
     /// The memory that one copy of the whole variable takes.
     pub fn bytes(&self) -> u64 {
-        match self.variable.is_sparse() || self.variable.occupancy.is_known() {
+        match self.variable.grows() || self.variable.occupancy.is_known() {
             true => (0..self.variable.sharding().shards)
                 .map(|it| self.shard_bytes(it))
                 .fold(0, u64::saturating_add),
@@ -284,13 +284,14 @@ impl Declaration {
             implicit,
             saved: composition.parts.into_iter().cloned().collect(),
             is_sparse: self.variable.is_sparse(),
+            is_elastic: self.variable.is_elastic && !self.variable.is_sparse(),
         }
     }
 
-    /// The parts of its first value that some rows still build on. Each save of a sparse variable has all of its rows that are not blank.
+    /// The parts of its first value that some rows still build on. A rewrite of a variable that grows has all the rows that it stores.
     pub fn first_parts_under(&self, composition: &Composition) -> Vec<&Part> {
         let unsaved = composition.ranges.iter().filter(|(serial, _)| serial.is_none());
-        let ranges = match self.variable.is_sparse() {
+        let ranges = match self.variable.grows() {
             true => unsaved.map(|(_, range)| range.rows.clone()).collect(),
             false => composition.implicit(),
         };

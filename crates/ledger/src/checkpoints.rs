@@ -74,11 +74,8 @@ impl SavedState {
         let mut state = self.clone();
         for (id, saved) in &mut state.variables {
             if let Some(older) = parent.and_then(|parent| parent.variables.get(id)) {
-                saved.layers = older.layers.under(
-                    &saved.layers,
-                    saved.rows().end,
-                    saved.declaration.variable.is_sparse(),
-                );
+                saved.layers =
+                    older.layers.under(&saved.layers, saved.rows().end, saved.declaration.variable.grows());
             }
         }
         state

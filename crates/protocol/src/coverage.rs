@@ -33,6 +33,10 @@ pub enum Probe {
     RowsReadFromDisk,
     /// A segment of a shard's rows on disk was cleaned.
     RowLogCleaned,
+    /// Some of a packed shard's rows were put in their own places.
+    ShardUnpacked,
+    /// A write was refused, since an elastic shard had no more memory to grow into.
+    ElasticShardWasFull,
     /// Rows were not written, since the disk had failed to take earlier ones.
     DiskRefusedRows,
     /// A task ended, since its disk had not given a row back.

@@ -159,6 +159,7 @@ impl PyGraph {
             origin,
             role: stepwise_graph::Role::Weight,
             occupancy: Default::default(),
+            is_elastic: false,
         };
         Ok(self.graph.declare(variable).map_err(graph_error)?.0)
     }
@@ -184,6 +185,11 @@ impl PyGraph {
     fn set_role(&mut self, variable: u32, role: &str, origin: &str) -> PyResult<()> {
         self.graph.set_role(VariableRef(variable), parse(&format!("{role:?}"), origin)?);
         Ok(())
+    }
+
+    /// See [`Graph::make_elastic`].
+    fn make_elastic(&mut self, variable: u32) -> PyResult<()> {
+        self.graph.make_elastic(VariableRef(variable)).map_err(graph_error)
     }
 
     /// See [`Graph::raise_copies`].

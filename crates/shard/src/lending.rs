@@ -20,6 +20,12 @@ impl Shard {
         self.value.tensor().is_some()
     }
 
+    /// Does about so many bytes of making it one tensor, if it is [packed](Value::packed). False if there was nothing to do.
+    #[inline]
+    pub fn unpack(&mut self, bytes: usize) -> bool {
+        self.value.unpack(bytes).unwrap_or(false)
+    }
+
     /// Whether a write in place would have to copy the whole value first.
     pub fn is_value_shared(&mut self) -> bool {
         self.value.tensor_mut().is_some_and(|tensor| !tensor.is_exclusive())

@@ -5,7 +5,7 @@
 //!
 //! A large write can be staged, undone and folded a slice at a time, and every version stays readable between slices.
 //!
-//! The newest version is a [`Value`], which may keep most of its rows on a [`Disk`]. Nothing else here depends on that.
+//! The newest version is a [`Value`], which may store only the rows that have been written, and keep most on a [`Disk`]. Nothing else here depends on that.
 
 mod bitmap;
 mod changes;
@@ -51,7 +51,7 @@ use self::changes::Changes;
 pub use self::disk::{Disk, File, Request, Volume};
 pub use self::eviction::PinnedBytes;
 pub use self::fake_disk::{DiskFault, FakeDisk};
-pub use self::layer::FirstRows;
+pub use self::layer::{FirstRows, Origin};
 pub use self::marks::Marks;
 use self::past::{Overwritten, SpareRoom, Wanted};
 pub use self::selection::{COMPACTION_CYCLE, COMPACTION_SLICES, Run, Selection};
@@ -125,13 +125,14 @@ fn is_restore_point(snapshot: &Snapshot, watermark: &Watermark, loaded: Version)
 
 /// For a version that is held, and yet could not be read.
 fn unreadable() -> TensorError {
-    TensorError::Invalid("the shard is on disk, and cannot be brought into memory whole".into())
+    TensorError::Invalid("the shard cannot be brought into memory whole".into())
 }
 
-/// The most bytes of old rows that a shard of this size keeps for its restore point. Past that, so much has changed
+/// The most bytes of old rows that a shard with this value keeps for its restore point. Past that, so much has changed
 /// that a rollback loads the shard instead.
-fn restore_point_limit(shard_bytes: usize) -> usize {
-    (shard_bytes / 8).max((shard_bytes / 2).min(1 << 20))
+fn restore_point_limit(value: &Value) -> usize {
+    let bytes = value.memory_bytes();
+    (bytes / 8).max(if value.stays_layered() { value.size() / 2 } else { bytes / 2 }.min(1 << 20))
 }
 
 impl Shard {
@@ -187,15 +188,15 @@ impl Shard {
     #[inline]
     pub fn read_ahead(&mut self, ids: &Tensor) {
         if self.value.is_on_disk()
-            && let (Ok(rows), Some(layer)) = (self.local_rows(ids), self.value.layer_mut())
+            && let Ok(rows) = self.local_rows(ids)
         {
-            layer.read_ahead(&rows);
+            self.value.read_ahead(&rows);
         }
     }
 
-    /// Has its newest version take no more memory than this, if that is on disk.
-    pub fn keep_within(&mut self, bytes: usize) {
-        self.value.keep_within(bytes);
+    /// Has a write fail that would take its newest version past so much memory, if that is elastic and has no disk.
+    pub fn limit_growth(&mut self, bytes: usize) {
+        self.value.limit_growth(bytes);
     }
 
     /// The newest version's value, with any part of the next that has been staged.
@@ -263,7 +264,7 @@ impl Shard {
     ///
     /// A short burst of steps looks the same. So that of a checkpoint is timed only if the one before it did not last either.
     pub fn watch_restore_points(&mut self, now: impl Fn() -> Duration) {
-        let limit = restore_point_limit(self.value.size());
+        let limit = restore_point_limit(&self.value);
         let is_in_doubt =
             |kept: &&mut Snapshot| self.has_outgrown_restore_point || Some(kept.version) == self.first_value;
         self.snapshots.iter_mut().filter(is_in_doubt).for_each(|kept| kept.watch_growth(limit, &now));
@@ -497,7 +498,7 @@ impl Shard {
 
     /// Forgets the snapshots, and the parts of one, that are no longer needed.
     fn release_snapshots(&mut self, watermark: &Watermark) {
-        let limit = restore_point_limit(self.value.size());
+        let limit = restore_point_limit(&self.value);
         self.first_value.take_if(|first| watermark.restore_point > Some(first.ticket));
         // Watermarks can overtake each other. One that has not passed a snapshot may predate its pin.
         self.snapshots.retain_mut(|kept| {
@@ -526,7 +527,7 @@ impl Shard {
     /// Starts a snapshot of the version before the oldest write, if that is still wanted.
     fn begin_fold(&mut self, watermark: &Watermark) {
         let Write { before, after, .. } = self.writes[0];
-        let snapshot = Snapshot::new(before, after, self.value.row_bytes());
+        let snapshot = Snapshot::new(before, after, &self.value);
         if watermark.saving.iter().any(|pin| snapshot.tickets.contains(pin)) {
             // A standby is never asked to save, but may take over, and should then know what has changed since.
             self.changes.cut(before, || {
@@ -554,7 +555,8 @@ impl Shard {
         self.changes.cut(version, || later);
         self.saved = Some((version, 0));
         let (changed, written) = (self.changes.since(since), self.changes.written());
-        Some(Selection::new(self.rows(), self.value.row_bytes(), (since, changed), &written, order))
+        let holds = if self.value.is_elastic() { self.value.stored() } else { self.value.rows() };
+        Some(Selection::new(self.rows(), (self.value.row_bytes(), holds), (since, changed), &written, order))
     }
 
     /// Notes that the save of `version` needs no row with an id below `end`.

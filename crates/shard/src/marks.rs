@@ -45,8 +45,17 @@ impl Marks {
         joined
     }
 
-    /// What [`Self::from_tensor`] needs to make them again.
-    pub fn to_tensor(&self) -> Result<(Version, Tensor)> {
+    /// What [`Self::from_tensor`] needs to make them again. Those of an elastic shard are lists, and any other's are words.
+    pub fn into_tensor(self, is_elastic: bool) -> Result<(Version, Tensor)> {
+        if is_elastic {
+            let mut bytes = Vec::new();
+            [self.changed, self.written].iter().for_each(|it| it.write_list(&mut bytes));
+            bytes.resize(bytes.len().next_multiple_of(size_of::<i32>()), 0);
+            return Ok((
+                self.since,
+                Tensor::from_bytes(DType::I32, &[bytes.len() / size_of::<i32>()], &bytes)?,
+            ));
+        }
         let words = self.changed.words().chain(self.written.words());
         let words: Vec<_> = words.map(|word| word as i64).collect();
         Ok((self.since, Tensor::from_slice(&[words.len()], &words)?))
@@ -55,14 +64,20 @@ impl Marks {
     /// The marks on the rows of `value`.
     pub fn from_tensor(value: &Value, since: Version, tensor: &Tensor) -> Result<Self> {
         let empty = Self::empty(value.rows(), value.row_bytes(), since);
-        let count = empty.changed.words().count();
-        if (tensor.dtype(), tensor.shape()) != (DType::I64, &[2 * count][..]) {
-            return Err(TensorError::Mismatch("the marks are not of this shard".into()));
-        }
-        let (changed, written) = tensor.values::<i64>().split_at(count);
-        let bitmap =
-            |words: &[i64]| empty.changed.with_words(words.iter().map(|&word| word as u64).collect());
-        Ok(Self { changed: bitmap(changed), written: bitmap(written), ..empty })
+        let (count, mut bytes) = (empty.changed.word_count(), tensor.bytes());
+        let bitmaps = match tensor.dtype() {
+            DType::I32 => empty.changed.with_list(&mut bytes).zip(empty.changed.with_list(&mut bytes)),
+            DType::I64 if tensor.shape() == [2 * count] => {
+                let (changed, written) = tensor.values::<i64>().split_at(count);
+                let bitmap =
+                    |words: &[i64]| empty.changed.with_words(words.iter().map(|&word| word as u64).collect());
+                Some((bitmap(changed), bitmap(written)))
+            }
+            _ => None,
+        };
+        let (changed, written) =
+            bitmaps.ok_or_else(|| TensorError::Mismatch("the marks are not of this shard".into()))?;
+        Ok(Self { changed, written, ..empty })
     }
 
     fn empty(rows: usize, width: usize, since: Version) -> Self {

@@ -12,9 +12,9 @@ impl Shard {
     /// Assigns or adds a `given` row for each id. On error nothing changes.
     pub(super) fn write_rows(&mut self, ids: &Tensor, given: &[u8], add: bool) -> Result<Overwritten> {
         let (dtype, width, rows) = (self.value.dtype(), self.value.row_bytes(), self.local_rows(ids)?);
-        if let Some(layer) = self.value.layer_mut() {
+        if self.value.tensor().is_none() {
             let (mut room, length) = (self.spare_room.take(rows.len() * width)?, rows.len() * width);
-            layer.write(&rows, given, add, &mut room.bytes_mut()[..length])?;
+            self.value.write_layer(&rows, given, add, &mut room.bytes_mut()[..length])?;
             return Ok(Overwritten::Rows { rows, bytes: Bytes { room, length } });
         }
         self.value.prepare_to_write()?;

@@ -44,9 +44,10 @@ pub struct Run {
 
 impl Selection {
     /// `changed` is none if any row may have changed. `written` has every row that may differ from its first value.
+    /// Changes are weighed against the rows that the shard has, or has room for: so many as it `holds`.
     pub(super) fn new(
         rows: Range<usize>,
-        width: usize,
+        (width, holds): (usize, usize),
         (since, changed): (Version, Option<Bitmap>),
         written: &Bitmap,
         order: &SaveOrder,
@@ -55,9 +56,7 @@ impl Selection {
         let weight = |it: &Rewrite| if it.is_dense { it.rows.len() } else { written.count(own(&it.rows)) };
         let stored = order.required.iter().chain(&order.oldest_first).map(weight).sum();
         let mut budget = match &changed {
-            Some(changed) => {
-                compaction_budget(changed.count(0..rows.len()), stored, rows.len(), width, order)
-            }
+            Some(changed) => compaction_budget(changed.count(0..rows.len()), stored, holds, width, order),
             None => Some(stored),
         };
         let mut rewritten = order.required.clone();

@@ -17,8 +17,10 @@ use super::growth::Growth;
 use super::past::{Overwritten, Wanted, copy_row};
 use super::value::Value;
 
-/// A snapshot keeps its old values in blocks, each for this many consecutive rows of the shard.
+/// A snapshot keeps its old values in blocks, each for about this many consecutive rows of those that the shard stores.
 const BLOCK_ROWS: usize = 1024;
+/// A block spans at most this many ids, however few of them are stored.
+const MOST_BLOCK_IDS: usize = 1 << 16;
 /// Old values go in chunks of about this size, so that none is ever moved and little room is left unused.
 const CHUNK_BYTES: usize = 2048;
 /// The most rows in one chunk of old values, however narrow they are.
@@ -67,13 +69,15 @@ struct Layout {
     width: usize,
     /// A chunk holds two to this power of rows.
     chunk_bits: u32,
+    /// A block spans two to this power of ids.
+    block_bits: u32,
 }
 
 /// The old values of some of [`BLOCK_ROWS`] consecutive rows. What a step touches beside the bits is in the one line after them.
 #[derive(Default)]
 #[repr(C, align(64))]
 struct Block {
-    /// A bit for each of its rows.
+    /// A bit for each of its rows. In a block that spans more than it has bits, several share one.
     is_kept: [u64; BLOCK_ROWS / 64],
     /// Counted from the block's first, in the order of their values.
     rows: Vec<u16>,
@@ -84,9 +88,12 @@ struct Block {
 }
 
 impl Snapshot {
-    pub(super) fn new(version: Version, next: Version, width: usize) -> Self {
+    pub(super) fn new(version: Version, next: Version, value: &Value) -> Self {
+        let (width, ids_a_row) =
+            (value.row_bytes(), if value.is_elastic() { value.rows() / value.stored().max(1) } else { 1 });
+        let block_bits = ids_a_row.saturating_mul(BLOCK_ROWS).clamp(BLOCK_ROWS, MOST_BLOCK_IDS).ilog2();
         let chunk_bits = (CHUNK_BYTES / width.max(1)).clamp(1, MOST_CHUNK_ROWS).ilog2();
-        let (tickets, layout) = (version.ticket..next.ticket, Layout { width, chunk_bits });
+        let (tickets, layout) = (version.ticket..next.ticket, Layout { width, chunk_bits, block_bits });
         Self {
             version,
             tickets,
@@ -163,7 +170,8 @@ impl Snapshot {
         if self.whole.is_some() {
             return 0;
         }
-        let (rows, all_blocks) = (written.min(shard_rows - self.kept_rows), shard_rows.div_ceil(BLOCK_ROWS));
+        let (rows, all_blocks) =
+            (written.min(shard_rows - self.kept_rows), shard_rows.div_ceil(1 << self.layout.block_bits));
         let blocks = rows.min(all_blocks - self.made_blocks);
         let chunks = rows.min(blocks + rows.div_ceil(1 << self.layout.chunk_bits));
         (all_blocks - self.blocks.len()) * size_of::<Box<Block>>()
@@ -174,7 +182,7 @@ impl Snapshot {
 
     /// Moves some old values to disk, starting with those that a save comes to last. False if too few are left for that.
     pub(super) fn spill(&mut self) -> Result<bool> {
-        let Layout { width, chunk_bits } = self.layout;
+        let Layout { width, chunk_bits, .. } = self.layout;
         let in_full_chunks = (self.held_chunks - self.made_blocks) << chunk_bits;
         if in_full_chunks * width < *SPILLED_BYTES.start() {
             return Ok(false);
@@ -197,7 +205,8 @@ impl Snapshot {
     }
 
     pub(super) fn forget_before(&mut self, row: usize) {
-        let passed = self.blocks.iter_mut().take(row / BLOCK_ROWS).skip(self.first_row / BLOCK_ROWS);
+        let bits = self.layout.block_bits;
+        let passed = self.blocks.iter_mut().take(row >> bits).skip(self.first_row >> bits);
         for block in passed.filter_map(Option::take) {
             self.kept_rows -= block.rows.len();
             self.forgotten_rows += block.rows.len();
@@ -212,7 +221,31 @@ impl Snapshot {
         match overwritten {
             _ if self.whole.is_some() => {}
             Overwritten::Whole(old) | Overwritten::Spilled { old, .. } => self.whole = Some(old.clone()),
+            Overwritten::Rows { rows, bytes } if 1 << self.layout.block_bits > BLOCK_ROWS => {
+                self.keep_far_rows(rows, bytes)
+            }
             Overwritten::Rows { rows, bytes } => self.keep_rows(rows, bytes),
+        }
+    }
+
+    /// As [`Self::keep_rows`], where a block's bits only tell that some rows are not kept.
+    fn keep_far_rows(&mut self, rows: &[usize], bytes: &[u8]) {
+        let layout @ Layout { width, block_bits, .. } = self.layout;
+        let blocks = rows.iter().max().map_or(0, |last| (last >> block_bits) + 1).max(self.blocks.len());
+        self.blocks.resize_with(blocks, || None);
+        for (&row, old) in rows.iter().zip(bytes.chunks_exact(width)).filter(|it| *it.0 >= self.first_row) {
+            let block = self.blocks[row >> block_bits].get_or_insert_with(|| {
+                self.made_blocks += 1;
+                Box::default()
+            });
+            let (word, bit, own) =
+                (&mut block.is_kept[row % BLOCK_ROWS / 64], 1 << (row % 64), row % (1 << block_bits));
+            if *word & bit == 0 || !block.rows.contains(&(own as u16)) {
+                *word |= bit;
+                self.kept_rows += 1;
+                self.held_chunks += usize::from(block.needs_chunk(layout));
+                block.keep(own, old, layout);
+            }
         }
     }
 
@@ -262,9 +295,10 @@ impl Snapshot {
 
     /// A row's value, unless it is that of `whole` or of the unfolded version.
     pub(super) fn get(&self, row: usize) -> Option<&[u8]> {
-        let block = self.blocks.get(row / BLOCK_ROWS)?.as_ref()?;
+        let block = self.blocks.get(row >> self.layout.block_bits)?.as_ref()?;
         (block.is_kept[row % BLOCK_ROWS / 64] >> (row % 64) & 1 == 1).then_some(())?;
-        let position = block.rows.iter().position(|&kept| kept as usize == row % BLOCK_ROWS)?;
+        let position =
+            block.rows.iter().position(|&kept| kept as usize == row % (1 << self.layout.block_bits))?;
         Some(block.value(position, self.layout))
     }
 
@@ -286,7 +320,8 @@ impl Snapshot {
             wanted.copy(whole, out);
         }
         let span = wanted.span();
-        let blocks = self.blocks.iter().take(span.end.div_ceil(BLOCK_ROWS)).skip(span.start / BLOCK_ROWS);
+        let ids = 1 << self.layout.block_bits;
+        let blocks = self.blocks.iter().take(span.end.div_ceil(ids)).skip(span.start / ids);
         // Chunks are too short for the hardware to see them coming.
         let chunks = blocks.take(FETCHED_BLOCKS).flatten().flat_map(|block| &block.full_chunks);
         chunks.flat_map(|chunk| chunk[..chunk.len().min(CHUNK_BYTES)].chunks(256)).for_each(prefetch);
@@ -304,10 +339,11 @@ impl Snapshot {
 
     /// The rows that are kept in the blocks that `span` touches, with their values.
     fn around(&self, span: Range<usize>) -> impl Iterator<Item = (usize, &[u8])> {
-        let blocks = self.blocks.iter().enumerate().take(span.end.div_ceil(BLOCK_ROWS));
-        let made = blocks.skip(span.start / BLOCK_ROWS).filter_map(|(at, block)| Some((at, block.as_ref()?)));
+        let ids = 1 << self.layout.block_bits;
+        let blocks = self.blocks.iter().enumerate().take(span.end.div_ceil(ids));
+        let made = blocks.skip(span.start / ids).filter_map(|(at, block)| Some((at, block.as_ref()?)));
         made.flat_map(move |(at, block)| {
-            let rows = block.rows.iter().map(move |&row| at * BLOCK_ROWS + row as usize);
+            let rows = block.rows.iter().map(move |&row| at * ids + row as usize);
             rows.enumerate().map(move |(position, row)| (row, block.value(position, self.layout)))
         })
     }
@@ -329,7 +365,7 @@ impl Block {
         prefetch_end(&self.last_chunk, 2);
     }
 
-    fn keep(&mut self, row: usize, old: &[u8], layout @ Layout { width, chunk_bits }: Layout) {
+    fn keep(&mut self, row: usize, old: &[u8], layout @ Layout { width, chunk_bits, .. }: Layout) {
         if self.needs_chunk(layout) {
             let full = std::mem::replace(&mut self.last_chunk, Vec::with_capacity(width << chunk_bits));
             self.full_chunks.extend((!self.rows.is_empty()).then_some(full));
@@ -338,7 +374,7 @@ impl Block {
         self.rows.push(row as u16);
     }
 
-    fn value(&self, position: usize, Layout { width, chunk_bits }: Layout) -> &[u8] {
+    fn value(&self, position: usize, Layout { width, chunk_bits, .. }: Layout) -> &[u8] {
         let index = position >> chunk_bits;
         let chunk = match self.spilled_chunks.get(index) {
             Some((file, start)) => &file.bytes()[*start..],

@@ -75,6 +75,10 @@ impl Shard {
     pub fn open_stream(&mut self, stream: StreamId, base: Option<Version>) {
         let mut rows = self.changes.blank();
         match base.and_then(|base| self.changes.since(base)) {
+            // Its receiver always begins with the variable's first value.
+            _ if self.value.is_elastic() => {
+                self.value.stored_rows(0..self.value.rows()).for_each(|some| rows.set_each(&some))
+            }
             Some(changed) => {
                 Probe::CopyCaughtUpOnChangedRows.hit();
                 rows = changed;

@@ -1,16 +1,17 @@
 //! The rows of one version of a shard: one tensor, or a [layer](super::layer) over a base.
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, ensure};
 
 use super::disk::Volume;
-use super::layer::{Base, FirstRows, Layer};
+use super::layer::{Base, FirstRows, Origin, Overlay, View};
 use super::past::{self, Overwritten, Wanted};
 
-/// How much is copied at a time between values that are on disk.
+/// How much is copied at a time between values that are not tensors.
 const MOVED_BYTES: usize = 1 << 20;
+/// The rows that a layer stores are listed for this many ids at a time.
+const LISTED_IDS: usize = 1 << 20;
 
 /// Rows that are counted from zero.
 pub struct Value(Form);
@@ -23,8 +24,13 @@ enum Form {
 struct Layered {
     dtype: DType,
     shape: Vec<usize>,
-    /// A read changes which of its rows are in memory.
-    layer: RefCell<Layer>,
+    is_elastic: bool,
+    layer: Layer,
+}
+
+enum Layer {
+    InMemory(Overlay),
+    OnDisk(View),
 }
 
 impl From<Tensor> for Value {
@@ -39,25 +45,68 @@ impl Default for Value {
     }
 }
 
+/// How many rows a shape has, and the bytes of each.
+fn extent(dtype: DType, shape: &[usize]) -> Result<(usize, usize)> {
+    Tensor::bytes_for(dtype, shape)?;
+    ensure!(!shape.is_empty(), "a scalar has no rows");
+    Ok((shape[0], Tensor::bytes_for(dtype, &shape[1..])?))
+}
+
 impl Value {
     /// One that keeps its written rows on a disk, with the busy ones in memory. The others are `first`, or else zeroes.
-    pub fn on_disk(volume: &Volume, dtype: DType, shape: &[usize], first: Option<FirstRows>) -> Result<Self> {
-        Tensor::bytes_for(dtype, shape)?;
-        // An initializer that fails would do so for any row.
-        first.as_ref().map(|it| it.init.rows(dtype, &it.shape, 0..0)).transpose()?;
-        Self::layered(first.map_or(Base::None, Base::First), dtype, shape, Some(volume))
+    pub fn on_disk(
+        (volume, origin): (&Volume, Origin),
+        dtype: DType,
+        shape: &[usize],
+        first: Option<FirstRows>,
+    ) -> Result<Self> {
+        let base = first.map_or(Ok(Base::None), |first| Base::first(first, dtype))?;
+        Ok(Self::layered(
+            dtype,
+            shape,
+            Layer::OnDisk(View::new(volume, origin, base, dtype, extent(dtype, shape)?)?),
+        ))
+    }
+
+    /// One that has room for all its rows, but touches only as much of that as has been written. It becomes a tensor once many have been, or
+    /// when a step uses them all.
+    pub fn packed(dtype: DType, shape: &[usize], first: FirstRows) -> Result<Self> {
+        ensure!(extent(dtype, shape)?.0 < 1 << 31, "it has too many rows to be packed");
+        let overlay = Overlay::within(Base::first(first, dtype)?, Tensor::private(dtype, shape)?)?;
+        Ok(Self::layered(dtype, shape, Layer::InMemory(overlay)))
+    }
+
+    /// One that has room only for the rows that are written, in memory or on a disk. See [`stepwise_graph::Variable::is_elastic`].
+    pub fn elastic(
+        disk: Option<(&Volume, Origin)>,
+        dtype: DType,
+        shape: &[usize],
+        first: FirstRows,
+    ) -> Result<Self> {
+        let (base, extent) = (Base::first(first, dtype)?, extent(dtype, shape)?);
+        let layer = match disk {
+            Some((volume, origin)) => Layer::OnDisk(View::new(volume, origin, base, dtype, extent)?),
+            None => Layer::InMemory(Overlay::growing(base, dtype, extent)?),
+        };
+        Ok(Self(Form::Layered(Box::new(Layered { dtype, shape: shape.into(), is_elastic: true, layer }))))
     }
 
     /// One that leaves this tensor as it is, and keeps its writes beside it.
     pub(super) fn over(tensor: Tensor) -> Result<Self> {
-        Self::layered(Base::Borrowed(tensor.clone()), tensor.dtype(), tensor.shape(), None)
+        let (dtype, shape) = (tensor.dtype(), tensor.shape());
+        let overlay = Overlay::growing(Base::Borrowed(tensor.clone()), dtype, extent(dtype, shape)?)?;
+        Ok(Self::layered(dtype, shape, Layer::InMemory(overlay)))
     }
 
-    fn layered(base: Base, dtype: DType, shape: &[usize], volume: Option<&Volume>) -> Result<Self> {
-        ensure!(!shape.is_empty(), "a scalar has no rows");
-        let size = (shape[0], Tensor::bytes_for(dtype, &shape[1..])?);
-        let layer = RefCell::new(Layer::new(base, dtype, size, volume)?);
-        Ok(Self(Form::Layered(Box::new(Layered { dtype, shape: shape.into(), layer }))))
+    fn layered(dtype: DType, shape: &[usize], layer: Layer) -> Self {
+        Self(Form::Layered(Box::new(Layered { dtype, shape: shape.into(), is_elastic: false, layer })))
+    }
+
+    /// Another of its kind, with this layer and so many rows.
+    fn with_layer(&self, layer: Layer, rows: usize) -> Self {
+        let (dtype, shape, is_elastic) =
+            (self.dtype(), [&[rows], self.row_shape()].concat(), self.is_elastic());
+        Self(Form::Layered(Box::new(Layered { dtype, shape, is_elastic, layer })))
     }
 
     /// The type of the elements.
@@ -102,21 +151,53 @@ impl Value {
         self.tensor().map_or_else(|| self.rows() * self.row_bytes(), |tensor| tensor.bytes().len())
     }
 
-    /// The memory that it takes.
+    /// The memory that it takes, or that is kept for it.
     pub fn memory_bytes(&self) -> usize {
-        let own = self.layer().map_or(0, |layer| layer.borrow().memory_bytes());
-        own + if self.is_on_disk() { 0 } else { self.size() }
+        match self.layer() {
+            Some(Layer::OnDisk(view)) => view.memory_bytes(),
+            Some(Layer::InMemory(overlay)) if self.is_elastic() => overlay.memory_bytes(),
+            Some(Layer::InMemory(overlay)) if !overlay.can_unpack() => overlay.memory_bytes() + self.size(),
+            _ => self.size(),
+        }
     }
 
-    /// The size of the rows that it stores.
-    pub fn stored_bytes(&self) -> usize {
-        self.layer().filter(|_| self.is_on_disk()).map_or(self.size(), |it| it.borrow().written_bytes())
+    /// How many rows it stores, or has room kept for.
+    pub fn stored(&self) -> usize {
+        match self.layer() {
+            Some(Layer::OnDisk(view)) => view.stored(),
+            Some(Layer::InMemory(overlay)) if self.is_elastic() => overlay.stored(),
+            _ => self.rows(),
+        }
+    }
+
+    /// Those among these, in order and some at a time.
+    pub(super) fn stored_rows(&self, rows: Range<usize>) -> impl Iterator<Item = Vec<usize>> {
+        rows.clone().step_by(LISTED_IDS).map(move |start| {
+            let some = start..rows.end.min(start + LISTED_IDS);
+            match self.layer() {
+                Some(Layer::OnDisk(view)) => view.stored_rows(some),
+                Some(Layer::InMemory(overlay)) if self.is_elastic() => overlay.stored_rows(some).collect(),
+                _ => some.collect(),
+            }
+        })
     }
 
     /// Whether it keeps only its busy rows in memory.
     #[inline]
     pub fn is_on_disk(&self) -> bool {
-        self.layer().is_some_and(|layer| layer.borrow().volume().is_some())
+        matches!(self.layer(), Some(Layer::OnDisk(_)))
+    }
+
+    /// Whether it was made by [`Self::elastic`].
+    #[inline]
+    pub fn is_elastic(&self) -> bool {
+        matches!(&self.0, Form::Layered(it) if it.is_elastic)
+    }
+
+    /// Whether it can never become one tensor.
+    #[inline]
+    pub fn stays_layered(&self) -> bool {
+        self.is_on_disk() || self.is_elastic()
     }
 
     /// Its tensor, if it is just one. A [`Packing`](super::Packing) always is.
@@ -131,21 +212,26 @@ impl Value {
     }
 
     #[inline]
-    fn layer(&self) -> Option<&RefCell<Layer>> {
+    fn layer(&self) -> Option<&Layer> {
         if let Form::Layered(it) = &self.0 { Some(&it.layer) } else { None }
     }
 
     #[inline]
-    pub(super) fn layer_mut(&mut self) -> Option<&mut Layer> {
-        if let Form::Layered(it) = &mut self.0 { Some(it.layer.get_mut()) } else { None }
+    fn layer_mut(&mut self) -> Option<&mut Layer> {
+        if let Form::Layered(it) = &mut self.0 { Some(&mut it.layer) } else { None }
+    }
+
+    #[inline]
+    fn overlay_mut(&mut self) -> Option<&mut Overlay> {
+        if let Layer::InMemory(overlay) = self.layer_mut()? { Some(overlay) } else { None }
     }
 
     /// A tensor of its type and shape, with arbitrary contents.
     pub fn room_for_all(&self) -> Result<Tensor> {
         Tensor::scratch(self.dtype(), self.shape()).map_err(|error| match error {
-            TensorError::TooLarge(bytes) if self.is_on_disk() => TensorError::Invalid(format!(
-                "a shard of {bytes} bytes is on disk, and is larger than its task's memory. A step can look up and \
-                 scatter its rows, but cannot use them all at once"
+            TensorError::TooLarge(bytes) if self.stays_layered() => TensorError::Invalid(format!(
+                "a shard of {bytes} bytes is larger than its task's memory. A step can look up and scatter its \
+                 rows, but cannot use them all at once"
             )),
             error => error,
         })
@@ -161,19 +247,27 @@ impl Value {
         Ok(tensor)
     }
 
-    /// Makes it one tensor again, if the readers of the one beneath its layer have gone.
+    /// Makes it one tensor, if the readers of the one beneath its layer have gone, or it has been unpacked.
     #[inline]
     pub(super) fn settle(&mut self) {
-        if let Some(Layer { base: Base::Borrowed(tensor), .. }) = self.layer_mut()
-            && tensor.is_exclusive()
-        {
+        if self.overlay_mut().is_some_and(Overlay::is_settled) {
             self.flatten().expect("it needs no copy");
         }
     }
 
-    /// Makes it one tensor, unless it is on disk. That is a copy if the one beneath its layer is still shared.
+    /// Does about so many bytes of making it one tensor, if it is [packed](Self::packed). False if there was nothing to do.
+    #[inline]
+    pub(super) fn unpack(&mut self, bytes: usize) -> Result<bool> {
+        let width = self.layer().map_or(0, |_| self.row_bytes());
+        let Some(overlay) = self.overlay_mut().filter(|it| it.can_unpack()) else { return Ok(false) };
+        overlay.unpack(bytes.div_ceil(width))?;
+        self.settle();
+        Ok(true)
+    }
+
+    /// Makes it one tensor, unless it [stays layered](Self::stays_layered). That is a copy if the one beneath its layer is still shared.
     pub(super) fn flatten(&mut self) -> Result<()> {
-        if let Some(tensor) = self.layer_mut().map(Layer::merge).transpose()?.flatten() {
+        if let Some(tensor) = self.overlay_mut().map(Overlay::merge).transpose()?.flatten() {
             *self = tensor.into();
         }
         Ok(())
@@ -181,9 +275,17 @@ impl Value {
 
     /// Fails if there is no room to change its rows, in memory or on disk.
     pub fn prepare_to_write(&mut self) -> Result<()> {
-        match &mut self.0 {
-            Form::Whole(tensor) => tensor.make_exclusive(),
-            Form::Layered(it) => it.layer.get_mut().check_room(),
+        match self.layer() {
+            Some(Layer::InMemory(overlay)) => overlay.check_room(1),
+            Some(Layer::OnDisk(view)) => view.cache().check_room(),
+            None => self.tensor_mut().map_or(Ok(()), Tensor::make_exclusive),
+        }
+    }
+
+    /// Begins to bring rows from its disk, if it has one.
+    pub(super) fn read_ahead(&self, rows: &[usize]) {
+        if let Some(Layer::OnDisk(view)) = self.layer() {
+            view.read_ahead(rows);
         }
     }
 
@@ -192,7 +294,7 @@ impl Value {
     pub(super) fn gather(&self, rows: &[usize], out: &mut [u8]) -> Result<()> {
         match &self.0 {
             Form::Whole(tensor) => past::gather(tensor, rows, out),
-            Form::Layered(it) => it.layer.borrow_mut().gather(rows, out)?,
+            Form::Layered(it) => it.layer.copy(rows, out, true)?,
         }
         Ok(())
     }
@@ -201,12 +303,30 @@ impl Value {
     pub(super) fn copy(&self, wanted: &Wanted, out: &mut [u8]) -> Result<()> {
         match (&self.0, wanted) {
             (Form::Whole(tensor), _) => wanted.copy(tensor, out),
-            (Form::Layered(it), Wanted::Range(rows)) => it.layer.borrow_mut().copy(rows.clone(), out)?,
-            (Form::Layered(it), Wanted::Ascending(rows)) => {
-                it.layer.borrow_mut().copy(rows.iter().copied(), out)?
+            (Form::Layered(it), Wanted::Ascending(rows)) => it.layer.copy(rows, out, false)?,
+            (Form::Layered(it), Wanted::Range(rows)) => {
+                let count = (4 * MOVED_BYTES).div_ceil(self.row_bytes().max(64));
+                for (start, out) in rows.clone().step_by(count).zip(out.chunks_mut(count * self.row_bytes()))
+                {
+                    it.layer.copy(&Vec::from_iter(start..rows.end.min(start + count)), out, false)?;
+                }
             }
         }
         Ok(())
+    }
+
+    /// Assigns or adds a `given` row for each of `rows` of its layer, and copies their `old` values out. On error no row changes.
+    pub(super) fn write_layer(
+        &mut self,
+        rows: &[usize],
+        given: &[u8],
+        add: bool,
+        old: &mut [u8],
+    ) -> Result<()> {
+        match self.layer_mut().expect("it is not one tensor") {
+            Layer::InMemory(overlay) => overlay.write(rows, given, add, old),
+            Layer::OnDisk(view) => view.write(rows, given, add, old),
+        }
     }
 
     /// Assigns rows, in order. It cannot fail, so the caller of any but an undo must [prepare](Self::prepare_to_write) first.
@@ -216,7 +336,10 @@ impl Value {
                 let held = tensor.bytes_mut();
                 rows.for_each(|(row, value)| copy_row(&mut held[row * value.len()..][..value.len()], value));
             }
-            Form::Layered(it) => it.layer.get_mut().put(rows),
+            Form::Layered(it) => match &mut it.layer {
+                Layer::InMemory(overlay) => overlay.put(rows),
+                Layer::OnDisk(view) => view.put(rows),
+            },
         }
     }
 
@@ -264,33 +387,49 @@ impl Value {
         Ok(())
     }
 
-    /// Has it take no more memory than this, if it is on disk.
-    pub(super) fn keep_within(&mut self, bytes: usize) {
-        self.layer_mut().into_iter().for_each(|layer| layer.keep_within(bytes));
+    /// Has a write fail that would take it past so much memory, if it is elastic and has no disk.
+    pub(super) fn limit_growth(&mut self, bytes: usize) {
+        let is_elastic = self.is_elastic();
+        self.overlay_mut().filter(|_| is_elastic).into_iter().for_each(|it| it.allowed_bytes = bytes);
     }
 
     /// Cuts it into consecutive portions with these numbers of rows.
     pub fn into_portions(mut self, lengths: &[usize]) -> Result<Vec<Self>> {
-        self.flatten()?;
+        if !self.overlay_mut().is_some_and(|it| it.is_wholly_packed()) {
+            self.flatten()?;
+        }
         if let Form::Whole(tensor) = self.0 {
             return Ok(tensor.into_portions(lengths)?.into_iter().map(Self::from).collect());
         }
-        let mut start = 0;
-        let portion = |&length: &usize| {
-            let mut portion = self.blank_like(start as isize, length)?;
-            portion.take_rows(0, &self, start..start + length)?;
-            start += length;
-            Ok(portion)
-        };
-        lengths.iter().map(portion).collect()
+        let (mut end, mut portions) = (self.rows(), Vec::new());
+        for &length in lengths.iter().rev() {
+            end -= length;
+            portions.push(if let Some(Layer::OnDisk(view)) = self.layer_mut() {
+                let last = view.split_off(end);
+                self.with_layer(Layer::OnDisk(last), length)
+            } else {
+                let mut portion = self.blank_like(end as isize, length)?;
+                portion.take_rows(0, &self, end..end + length)?;
+                portion
+            });
+        }
+        portions.reverse();
+        Ok(portions)
     }
 
     /// Joins several that follow each other in a variable. Each is let go as soon as it is copied.
-    pub fn join(runs: Vec<Self>) -> Result<Self> {
+    pub fn join(mut runs: Vec<Self>) -> Result<Self> {
+        runs.dedup_by(|next, last| last.absorb(next));
+        if runs.len() == 1 {
+            return Ok(runs.remove(0));
+        }
         let starts = runs.iter().scan(0, |end, run| Some(std::mem::replace(end, *end + run.rows())));
         let (starts, rows): (Vec<_>, usize) = (starts.collect(), runs.iter().map(Self::rows).sum());
-        let on_disk = runs.iter().zip(&starts).filter(|(run, _)| run.is_on_disk());
-        let mut joined = match on_disk.max_by_key(|(run, _)| run.first_rows().is_some()) {
+        let all_packed = runs.iter_mut().all(|run| run.overlay_mut().is_some_and(|it| it.is_wholly_packed()));
+        let layered = runs.iter().zip(&starts).filter(|(run, _)| run.stays_layered() || all_packed);
+        let has_base =
+            |run: &Self| !matches!(run.layer(), Some(Layer::OnDisk(View { base: Base::None, .. })));
+        let mut joined = match layered.max_by_key(|(run, _)| has_base(run)) {
             Some((model, &start)) => model.blank_like(-(start as isize), rows)?,
             None => Tensor::private(runs[0].dtype(), &[&[rows], runs[0].row_shape()].concat())?.into(),
         };
@@ -300,16 +439,32 @@ impl Value {
         Ok(joined)
     }
 
-    fn first_rows(&self) -> Option<FirstRows> {
-        if let Base::First(first) = &self.layer()?.borrow().base { Some(first.clone()) } else { None }
+    /// Takes the rows of the one that follows it, if that moves none.
+    fn absorb(&mut self, next: &mut Self) -> bool {
+        let rows = next.rows();
+        let (Form::Layered(own), Some(Layer::OnDisk(next))) = (&mut self.0, next.layer_mut()) else {
+            return false;
+        };
+        let is_joined = if let Layer::OnDisk(view) = &mut own.layer { view.absorb(next) } else { false };
+        own.shape[0] += if is_joined { rows } else { 0 };
+        is_joined
     }
 
-    /// One on the same disk with no row written, for so many rows of the variable from this `offset` on.
+    /// One of its kind with no row written, for so many rows of the variable from this `offset` on.
     fn blank_like(&self, offset: isize, rows: usize) -> Result<Self> {
-        let volume = self.layer().and_then(|it| it.borrow().volume().cloned()).expect("it is on disk");
-        let first =
-            self.first_rows().map(|it| FirstRows { start: it.start.wrapping_add_signed(offset), ..it });
-        Self::on_disk(&volume, self.dtype(), &[&[rows], self.row_shape()].concat(), first)
+        let layer = match self.layer().expect("it is not one tensor") {
+            Layer::OnDisk(view) => Layer::OnDisk(view.blank(offset, rows)?),
+            Layer::InMemory(it) if it.can_unpack() => {
+                let room = Tensor::private(self.dtype(), &[&[rows], self.row_shape()].concat())?;
+                Layer::InMemory(Overlay::within(it.base.from_row(offset), room)?)
+            }
+            Layer::InMemory(it) => Layer::InMemory(Overlay::growing(
+                it.base.from_row(offset),
+                self.dtype(),
+                (rows, self.row_bytes()),
+            )?),
+        };
+        Ok(self.with_layer(layer, rows))
     }
 
     /// Copies some of another's rows to those from `start` on, but for any that both have from the variable's first value.
@@ -319,23 +474,41 @@ impl Value {
             self.put_range(start, &tensor.bytes()[rows.start * width..rows.end * width]);
             return Ok(());
         }
-        let mut wanted = match from.layer().filter(|_| from.is_on_disk()) {
-            Some(layer) => layer.borrow().written_rows(),
-            None => rows.clone().map(|row| row as u32).collect(),
+        if let Some(all) = self.bytes_mut() {
+            return from.copy(&Wanted::Range(rows.clone()), &mut all[start * width..][..rows.len() * width]);
+        }
+        let wanted: Box<dyn Iterator<Item = Vec<usize>>> = match from.layer() {
+            Some(Layer::InMemory(it)) if it.can_unpack() && !self.is_on_disk() => {
+                Box::new(std::iter::once(it.stored_rows(rows.clone()).collect()))
+            }
+            _ => Box::new(from.stored_rows(rows.clone())),
         };
-        wanted.retain(|&row| rows.contains(&(row as usize)));
-        for some in wanted.chunks(MOVED_BYTES.div_ceil(width)) {
-            let (some, mut values) =
-                (Vec::from_iter(some.iter().map(|&row| row as usize)), vec![0; some.len() * width]);
-            from.copy(&Wanted::Ascending(&some), &mut values)?;
-            self.prepare_to_write()?;
-            self.put(some.iter().map(|row| start + row - rows.start).zip(values.chunks_exact(width)));
+        for listed in wanted {
+            for some in listed.chunks(MOVED_BYTES.div_ceil(width)) {
+                let mut values = vec![0; some.len() * width];
+                from.copy(&Wanted::Ascending(some), &mut values)?;
+                self.prepare_to_write()?;
+                self.put(some.iter().map(|row| start + row - rows.start).zip(values.chunks_exact(width)));
+            }
         }
         Ok(())
     }
 
     /// Panics unless its parts agree. It may go through all its rows.
     pub fn assert_invariants(&self) {
-        self.layer().inspect(|layer| layer.borrow().assert_invariants());
+        match self.layer() {
+            Some(Layer::InMemory(overlay)) => overlay.assert_invariants(),
+            Some(Layer::OnDisk(view)) => view.cache().assert_invariants(),
+            None => {}
+        }
+    }
+}
+
+impl Layer {
+    fn copy(&self, rows: &[usize], out: &mut [u8], is_use: bool) -> Result<()> {
+        match self {
+            Self::InMemory(overlay) => overlay.gather(rows, out).map(drop),
+            Self::OnDisk(view) => view.copy(rows, out, is_use),
+        }
     }
 }

@@ -12,6 +12,11 @@ const OLD_ROWS_BUDGET: usize = 16 << 20;
 /// A read that must look through more overwritten rows than this waits for a turn of its own. A user may send thousands at once.
 const QUICK_READ_ROWS: usize = 16_384;
 
+/// A shard of this size touches only the memory of the rows that have been written. A smaller one is filled in under a twentieth of a second.
+const LEAST_PACKED_BYTES: usize = 64 << 20;
+/// Rows that are narrower than this are never packed, since their index would take too much beside them.
+const LEAST_PACKED_ROW_BYTES: usize = 64;
+
 /// Real workers use the defaults. The simulator lowers them, so that its tiny shards are handled as large ones are.
 #[derive(Clone, Copy, Debug)]
 pub struct Thresholds {
@@ -29,6 +34,8 @@ pub struct Thresholds {
     pub unspilled_bytes: usize,
     /// The most bytes of a step's fetches that go by way of the leader.
     pub inline_bytes: usize,
+    /// The least size of a shard that is packed, and of each of its rows.
+    pub least_packed_bytes: (usize, usize),
 }
 
 impl Default for Thresholds {
@@ -41,6 +48,7 @@ impl Default for Thresholds {
             quick_read_rows: QUICK_READ_ROWS,
             unspilled_bytes: usize::MAX,
             inline_bytes: stepwise_protocol::parcel::INLINE_BYTES,
+            least_packed_bytes: (LEAST_PACKED_BYTES, LEAST_PACKED_ROW_BYTES),
         }
     }
 }

@@ -82,6 +82,8 @@ class Graph:
         """The variables, by name, optimizers' state among them."""
         self._named_after: dict[str, dict[str, Variable]] = collections.defaultdict(dict)
         """For any name, the variables that are called `NAME/...`."""
+        self._elastic_rows: dict[str, tuple[int, ...]] = {}
+        """For a table that has room only for its written rows, the lengths of the `NAME/...` that do too."""
         self._datasets: list[Dataset] = []
         self._initializers: dict[str, Any] = {}
         """A digest of what each variable was declared to start as."""
@@ -219,6 +221,8 @@ class Graph:
         self.variables[name] = Variable(self._nodes, read, index, name, shards, copies, trainable, origin)
         for end in (at for at, letter in enumerate(name) if letter == "/"):
             self._named_after[name[:end]][name] = self.variables[name]
+            if shape and 0 not in shape and shape[0] in self._elastic_rows.get(name[:end], ()):
+                self._nodes.native.make_elastic(index)
         return self.variables[name]
 
     def _first_value(

@@ -189,6 +189,7 @@ fn an_arriving_step_is_stalled_only_if_its_own_rows_are_absent() {
         constraint,
         origin,
         occupancy,
+        is_elastic: false,
     };
     let table = graph.declare(table).unwrap();
     let mut add = |op, inputs: &[_]| graph.add(op, inputs, Default::default()).unwrap();

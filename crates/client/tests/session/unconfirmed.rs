@@ -64,6 +64,7 @@ fn declaring_a_variable() -> Step {
         origin,
         role: Default::default(),
         occupancy: Default::default(),
+        is_elastic: false,
     };
     graph.declare(variable).unwrap();
     Step { graph, feeds: vec![], fetches: vec![], plotted: vec![] }

@@ -348,7 +348,7 @@ fn find_homeless(cx: &Context, is_proven: impl Fn(WorkspaceId) -> bool) -> Vec<H
     homeless
 }
 
-/// Has a sparse variable's homeless shards count for what they will be loaded with, unless they already do.
+/// Has the homeless shards of a variable that grows count for what they will be loaded with, unless they already do.
 ///
 /// A holder that comes back instead tells of their sizes again.
 fn size_as_saved(
@@ -356,7 +356,7 @@ fn size_as_saved(
     Homeless { id: (workspace, id), declaration, kept, .. }: &Homeless,
 ) -> Option<Edit> {
     let variable = &declaration.variable;
-    if !variable.is_sparse() || cx.ledger.log_version() < 12 {
+    if !variable.grows() || cx.ledger.log_version() < 12 {
         return None;
     }
     let saved = cx.metadata(*workspace).base().and_then(|base| base.variables.get(id));

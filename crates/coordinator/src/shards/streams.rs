@@ -494,6 +494,8 @@ impl Shards {
         shape.first_mut().into_iter().for_each(|length| *length = rows.len());
         let pass = Pass {
             is_sparse: variable.is_sparse(),
+            elastic: (variable.is_elastic && !variable.is_sparse())
+                .then(|| Box::new((variable.init.clone(), variable.shape.clone()))),
             stream: stream.id,
             from: stream.from,
             dtype: variable.dtype,

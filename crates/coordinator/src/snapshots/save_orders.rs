@@ -150,7 +150,10 @@ impl Orders<'_> {
         }
         for rows in &dense {
             spared.remove(rows);
-            may_be_sparse.remove(rows);
+            // Any rewrite of an elastic variable has all the rows that its initializer does not give.
+            if !entry.declaration.variable.is_elastic {
+                may_be_sparse.remove(rows);
+            }
         }
         let (mut required, mut oldest_first) = (Vec::new(), Vec::new());
         let spares_all = spared == RangeSet::of(rows);
@@ -231,8 +234,11 @@ pub fn checkpoint(
 pub fn lacking_bytes(state: &SavedState, since: Serial) -> Option<u64> {
     let of_variable = |saved: &SavedVariable| {
         let composition = saved.layers.composition(saved.rows());
-        let bytes = lacking(&saved.declaration, &composition, since)
-            .map(|range| range.rows.len() as u64 * saved.declaration.row_bytes());
+        let Declaration { variable, .. } = &*saved.declaration;
+        let bytes = lacking(&saved.declaration, &composition, since).map(|range| match variable.is_elastic {
+            true => variable.occupancy.bytes_in(&range.rows).max(1),
+            false => range.rows.len() as u64 * saved.declaration.row_bytes(),
+        });
         bytes.reduce(u64::saturating_add)
     };
     state.variables.values().filter_map(of_variable).reduce(u64::saturating_add)
@@ -243,8 +249,8 @@ fn lacking<'a>(
     composition: &'a Composition,
     since: Serial,
 ) -> impl Iterator<Item = &'a Rewrite> {
-    // A sparse variable's other rows are blank, and so need no initializer.
-    let is_sparse = declaration.variable.is_sparse();
+    // A sparse variable's other rows are blank, and so need no initializer. An elastic one's would have no room.
+    let is_sparse = declaration.variable.grows();
     let ranges = composition
         .ranges
         .iter()

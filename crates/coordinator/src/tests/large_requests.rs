@@ -26,6 +26,7 @@ fn variable(shape: Vec<usize>, shards: u32) -> Variable {
         origin,
         role: Default::default(),
         occupancy: Default::default(),
+        is_elastic: false,
     }
 }
 

@@ -37,6 +37,7 @@ pub(super) fn adding_to_all(variables: usize, shards: u32, rows: usize) -> Step 
             origin,
             role: Default::default(),
             occupancy: Default::default(),
+            is_elastic: false,
         };
         let variable = graph.declare(variable).unwrap();
         graph.add(Op::Update(variable, UpdateKind::Add), &[x], Default::default()).unwrap()

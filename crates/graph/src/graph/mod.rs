@@ -146,6 +146,12 @@ impl Graph {
         self.variables[id.index()].role = role;
     }
 
+    /// Asks that a variable be [elastic](Variable::is_elastic), which changes nothing that the graph computes.
+    pub fn make_elastic(&mut self, id: VariableRef) -> Result<(), GraphError> {
+        let elastic = Variable { is_elastic: true, ..self.variables[id.index()].clone() };
+        elastic.check().map(|()| self.variables[id.index()] = elastic)
+    }
+
     /// Says what a variable's shards store, which changes nothing that the graph computes.
     pub fn set_occupancy(&mut self, id: VariableRef, occupancy: crate::Occupancy) {
         self.variables[id.index()].occupancy = occupancy;

@@ -50,9 +50,17 @@ impl Initializer {
         }
         part[0] = rows.len();
         let mut tensor = Tensor::private(dtype, &part)?;
-        let first = rows.start * part[1..].iter().product::<usize>();
+        if !self.is_zero() {
+            self.overwrite(&mut tensor, rows.start)?;
+        }
+        Ok(tensor)
+    }
+
+    /// Makes a tensor that [`Self::rows`] gave hold as many other rows, from this one on.
+    pub fn overwrite(&self, tensor: &mut Tensor, first_row: usize) -> Result<()> {
+        let rows = first_row..first_row + tensor.rows();
+        let first = first_row * tensor.row_shape().iter().product::<usize>();
         match *self {
-            _ if self.is_zero() => {}
             Self::Import(ref import) => {
                 return Err(TensorError::Invalid(format!("{} has not been read", import.source)));
             }
@@ -61,17 +69,17 @@ impl Initializer {
                 tensor.bytes_mut().copy_from_slice(value.slice_rows(rows.clone()).bytes())
             }
             Self::Uniform { low, high, seed, .. } => {
-                draw(&mut tensor, first, |part, at| Stream::new(seed).fill_uniform(part, at, low, high))?
+                draw(tensor, first, |part, at| Stream::new(seed).fill_uniform(part, at, low, high))?
             }
             Self::Normal { mean, std, seed, .. } => {
-                draw(&mut tensor, first, |part, at| Stream::new(seed).fill_normal(part, at, mean, std))?
+                draw(tensor, first, |part, at| Stream::new(seed).fill_normal(part, at, mean, std))?
             }
         }
         if let Some(row) = self.zero_row().filter(|row| rows.contains(row)) {
             let width = tensor.bytes().len() / rows.len();
             tensor.bytes_mut()[(row - rows.start) * width..][..width].fill(0);
         }
-        Ok(tensor)
+        Ok(())
     }
 
     fn zero_row(&self) -> Option<usize> {

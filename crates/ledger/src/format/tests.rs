@@ -84,6 +84,7 @@ fn variable(name: &str, dtype: DType, init: Initializer) -> Variable {
         origin,
         role: Default::default(),
         occupancy: Default::default(),
+        is_elastic: false,
     }
 }
 

@@ -72,6 +72,9 @@ pub(super) struct StoredDeclaration {
     /// Since version 6, for the variables that have been made since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     role: Option<StoredRole>,
+    /// Whether it has room only for the rows that have been written. Since version 9.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    elastic: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -204,6 +207,7 @@ impl StoredDeclaration {
             origin,
             role,
             occupancy: _,
+            is_elastic,
         } = variable;
         Self {
             name: name.clone(),
@@ -233,6 +237,7 @@ impl StoredDeclaration {
                 TaskKind::Compute => StoredTaskKind::Compute,
             }),
             origin: origin.to_string(),
+            elastic: *is_elastic,
             role: match role {
                 Role::Unknown => None,
                 Role::Weight => Some(StoredRole::Weight),
@@ -243,7 +248,7 @@ impl StoredDeclaration {
     }
 
     pub fn needs_version_9(&self) -> bool {
-        self.named_source.is_some() || self.made_after.is_some()
+        self.elastic || self.named_source.is_some() || self.made_after.is_some()
     }
 
     pub fn resolve(mut self, resolver: &mut Resolver) -> Result<Arc<Declaration>, Flaw> {
@@ -278,6 +283,7 @@ impl StoredDeclaration {
             constraint: Constraint { tasks: self.tasks, kind, near: None },
             origin: Origin(self.origin.into()),
             occupancy: Default::default(),
+            is_elastic: self.elastic,
             role: match self.role {
                 None => Role::Unknown,
                 Some(StoredRole::Weight) => Role::Weight,

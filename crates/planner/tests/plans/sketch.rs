@@ -66,6 +66,7 @@ impl Sketch {
             copies: 1 + u32::from(self.is_copied),
             role: self.role,
             occupancy: Default::default(),
+            is_elastic: false,
             init,
             constraint,
             origin,

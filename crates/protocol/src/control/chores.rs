@@ -97,6 +97,9 @@ pub struct Recipe {
     /// Whether the shard is to store only the rows that are not blank.
     #[serde(default)]
     pub is_sparse: bool,
+    /// Whether it is to have room only for the rows that are written.
+    #[serde(default)]
+    pub is_elastic: bool,
 }
 
 /// What a shard is to write for a checkpoint.
@@ -162,6 +165,9 @@ pub struct Pass {
     /// Whether steps are held up until the copy is made, so that it gives way to none of them.
     #[serde(default)]
     pub is_urgent: bool,
+    /// If the shard has room only for the rows that are written: its variable's initializer and whole shape, which give the others.
+    #[serde(default)]
+    pub elastic: Option<Box<(Initializer, Vec<usize>)>>,
 }
 
 /// Where a variable's first value comes from.

@@ -1,4 +1,9 @@
-//! The rows that a layer has in memory, one to a frame, and the clock that chooses which must leave.
+//! The rows that a cache has in memory, one to a frame, and the clock that chooses which must leave.
+
+use stepwise_tensor::prefetch_end;
+
+use super::log::Key;
+use super::slots::Chunks;
 
 /// Frames are allocated in chunks of about this many bytes, so that none is ever moved.
 const CHUNK_BYTES: usize = 256 << 10;
@@ -16,7 +21,7 @@ pub(super) enum State {
 }
 
 pub(super) struct Frame {
-    pub row: u32,
+    key: Key,
     /// Where the log has the same value, plus one. It is zero if the row has changed since.
     copy: u32,
     uses: u8,
@@ -24,6 +29,22 @@ pub(super) struct Frame {
 }
 
 impl Frame {
+    pub fn key(&self) -> Key {
+        self.key
+    }
+
+    /// Whether it will be chosen to leave within about a turn of the clock.
+    pub fn is_idle(&self) -> bool {
+        self.state == State::Held && self.uses <= 1
+    }
+
+    /// Its row has come, and is about to change. Gives the place that no longer has the same value.
+    #[inline]
+    pub fn note_change(&mut self) -> Option<u32> {
+        self.state = State::Held;
+        self.take_copy()
+    }
+
     /// Where the log has the same value.
     pub fn copy(&self) -> Option<u32> {
         self.copy.checked_sub(1)
@@ -50,18 +71,15 @@ impl Frame {
 
 pub(super) struct Frames {
     pub all: Vec<Frame>,
-    chunks: Vec<Vec<u8>>,
+    chunks: Chunks,
     free: Vec<u32>,
     hand: usize,
     width: usize,
-    /// A chunk holds two to this power of frames.
-    chunk_bits: u32,
 }
 
 impl Frames {
     pub fn new(width: usize) -> Self {
-        let chunk_bits = (CHUNK_BYTES / width).max(1).ilog2();
-        Self { all: Vec::new(), chunks: Vec::new(), free: Vec::new(), hand: 0, width, chunk_bits }
+        Self { all: Vec::new(), chunks: Chunks::new(width, CHUNK_BYTES), free: Vec::new(), hand: 0, width }
     }
 
     /// What one frame takes.
@@ -76,31 +94,31 @@ impl Frames {
 
     #[inline]
     pub fn bytes(&self, frame: u32) -> &[u8] {
-        let start = (frame as usize & ((1 << self.chunk_bits) - 1)) * self.width;
-        &self.chunks[frame as usize >> self.chunk_bits][start..start + self.width]
+        self.chunks.row(frame as usize)
     }
 
     #[inline]
     pub fn bytes_mut(&mut self, frame: u32) -> &mut [u8] {
-        let start = (frame as usize & ((1 << self.chunk_bits) - 1)) * self.width;
-        &mut self.chunks[frame as usize >> self.chunk_bits][start..start + self.width]
+        self.chunks.row_mut(frame as usize)
+    }
+
+    /// Prefetches what is known of a frame, and gives the address of its bytes.
+    #[inline]
+    pub fn fetch(&self, frame: u32) -> *const u8 {
+        prefetch_end(&self.all[..frame as usize], 1);
+        self.bytes(frame).as_ptr()
     }
 
     /// A free frame, or else a new one. Its bytes are arbitrary.
-    pub fn take(&mut self, row: usize, copy: Option<u32>, state: State) -> u32 {
-        let taken = Frame { row: row as u32, copy: copy.map_or(0, |place| place + 1), uses: 0, state };
+    pub fn take(&mut self, key: Key, copy: Option<u32>, state: State) -> u32 {
+        let taken = Frame { key, copy: copy.map_or(0, |place| place + 1), uses: 0, state };
         if let Some(frame) = self.free.pop() {
             self.all[frame as usize] = taken;
             return frame;
         }
-        let frame = self.all.len();
         self.all.push(taken);
-        self.chunks.resize_with((frame >> self.chunk_bits) + 1, || {
-            Vec::with_capacity(self.width << self.chunk_bits)
-        });
-        let chunk = &mut self.chunks[frame >> self.chunk_bits];
-        chunk.resize(chunk.len() + self.width, 0);
-        frame as u32
+        self.chunks.resize(self.all.len());
+        self.all.len() as u32 - 1
     }
 
     pub fn release(&mut self, frame: u32) {
@@ -126,11 +144,6 @@ impl Frames {
     pub fn truncate(&mut self, count: usize) {
         self.all.truncate(count);
         self.free.retain(|&frame| (frame as usize) < count);
-        self.chunks.truncate(count.div_ceil(1 << self.chunk_bits));
-        let in_full_chunks = self.chunks.len().saturating_sub(1) << self.chunk_bits;
-        self.chunks
-            .last_mut()
-            .into_iter()
-            .for_each(|last| last.truncate((count - in_full_chunks) * self.width));
+        self.chunks.resize(count);
     }
 }

@@ -1,4 +1,4 @@
-//! The rows that a layer has on disk: a file of segments, each filled in memory and written whole.
+//! The rows that a cache has on disk: a file of segments, each filled in memory and written whole.
 //!
 //! So a row costs one small read when it is wanted, and a share of a large write when it leaves memory. A record that is no
 //! longer its row's is garbage. A half-empty segment is cleaned, by appending its rows again, once there is too much of that.
@@ -9,10 +9,10 @@ use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use stepwise_protocol::coverage::Probe;
 use stepwise_tensor::{Result, TensorError};
 
-use super::index::FRAME_BIT;
 use crate::disk::{File, Request, Volume};
 
 /// A segment has at least this many pages.
@@ -23,16 +23,46 @@ const LEAST_RECORDS: usize = 4;
 const MOST_SEGMENT_PAGES: usize = 256;
 /// The bands are halved when the live records would fill more than this many segments for each. Each has one in memory.
 const SEGMENTS_A_BAND: usize = 128;
-/// How many segments may be on their way to the disk, and how many from it for cleaning. Within this, it is one for each band.
+/// How many segments may be on their way to the disk, and how many from it for cleaning.
 const IN_FLIGHT: RangeInclusive<usize> = 2..=128;
+/// Within that, it is one for this many bands.
+const BANDS_A_TRANSFER: usize = 2;
 /// Cleaning takes the emptiest of this many segments that are worth it.
 const CANDIDATES: usize = 8;
 /// Cleaning begins once the segments in use could hold this many hundredths of the rows that they have.
 const CLEANED_FROM_PERCENT: usize = 150;
 /// At this many hundredths, writes of rows wait for it.
 const MOST_PERCENT: usize = 175;
-/// A record is a checksum, a row's number and then the row.
-const HEADER_BYTES: usize = 8;
+/// A record is a checksum, a row's key and then the row.
+const HEADER_BYTES: usize = 4 + size_of::<Key>();
+/// A log's records are numbered below this.
+pub(super) const MOST_PLACES: u32 = 1 << 31;
+
+/// A row's id and its column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Key([u8; 6]);
+
+impl Key {
+    /// The most rows in a variable that is kept on disk.
+    pub const MOST_IDS: usize = 1 << 40;
+
+    #[inline]
+    pub fn new(column: u8, id: usize) -> Self {
+        let [a, b, c, d, e, ..] = (id as u64).to_le_bytes();
+        Self([a, b, c, d, e, column])
+    }
+
+    #[inline]
+    pub fn id(self) -> usize {
+        let [a, b, c, d, e, _] = self.0;
+        u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]) as usize
+    }
+
+    #[inline]
+    pub fn column(self) -> u8 {
+        self.0[5]
+    }
+}
 
 #[derive(Default)]
 struct Segment {
@@ -54,8 +84,8 @@ struct Unwritten {
 
 /// Records that the disk has been asked for.
 pub(super) struct Read {
-    /// For each, what its checksum starts from, its row, and the caller's name for it.
-    wanted: Vec<(u32, u32, u32)>,
+    /// For each, what its checksum starts from, its key, and the caller's name for it.
+    wanted: Vec<(u32, Key, u32)>,
     request: Box<dyn Request>,
 }
 
@@ -76,9 +106,12 @@ pub(super) struct Log {
     free: Vec<u32>,
     live: usize,
     busy: usize,
-    rows: usize,
+    /// How many ids its rows may have.
+    pub ids: usize,
+    /// A band has two to this power of them.
+    band_bits: u32,
     /// The segment that each band is filling.
-    open: Vec<Option<u32>>,
+    open: FxHashMap<usize, u32>,
     unwritten: VecDeque<Unwritten>,
     cleaning: VecDeque<(u32, Box<dyn Request>)>,
     /// Where the last search for a segment to clean ended.
@@ -93,11 +126,11 @@ fn checksum(seed: u32, row_and_value: &[u8]) -> [u8; 4] {
     hasher.finalize().to_le_bytes()
 }
 
-/// A record's row and value, if it is whole.
-fn decode(seed: u32, record: &[u8]) -> Option<(u32, &[u8])> {
+/// A record's key and value, if it is whole.
+fn decode(seed: u32, record: &[u8]) -> Option<(Key, &[u8])> {
     let (sum, rest) = record.split_first_chunk()?;
-    let (row, value) = rest.split_first_chunk()?;
-    (*sum == checksum(seed, rest)).then_some((u32::from_le_bytes(*row), value))
+    let (key, value) = rest.split_first_chunk()?;
+    (*sum == checksum(seed, rest)).then_some((Key(*key), value))
 }
 
 fn unusable(error: impl std::fmt::Display) -> TensorError {
@@ -105,7 +138,7 @@ fn unusable(error: impl std::fmt::Display) -> TensorError {
 }
 
 impl Log {
-    pub fn new(volume: &Volume, rows: usize, width: usize) -> Result<Self> {
+    pub fn new(volume: &Volume, width: usize) -> Result<Self> {
         let record_bytes = HEADER_BYTES + width;
         let page = volume.disk.page_bytes();
         let wanted = (LEAST_RECORDS * record_bytes).clamp(SEGMENT_PAGES * page, MOST_SEGMENT_PAGES * page);
@@ -120,8 +153,9 @@ impl Log {
             free: Vec::new(),
             live: 0,
             busy: 0,
-            rows,
-            open: vec![None],
+            ids: 0,
+            band_bits: Key::MOST_IDS.ilog2(),
+            open: FxHashMap::default(),
             unwritten: VecDeque::new(),
             cleaning: VecDeque::new(),
             hand: 0,
@@ -131,12 +165,16 @@ impl Log {
 
     /// The memory that it takes, with as many buffers as it usually may.
     pub fn memory_bytes(&self) -> usize {
-        let buffers = self.busy.max(self.segments.len().min(self.open.len() + 2 * self.most_in_flight()));
+        let buffers = self.busy.max(self.segments.len().min(self.bands() + 2 * self.most_in_flight()));
         buffers * self.segment_bytes + size_of_val(&self.segments[..])
     }
 
+    fn bands(&self) -> usize {
+        (self.ids >> self.band_bits).max(1)
+    }
+
     fn most_in_flight(&self) -> usize {
-        self.open.len().clamp(*IN_FLIGHT.start(), *IN_FLIGHT.end())
+        (self.bands() / BANDS_A_TRANSFER).clamp(*IN_FLIGHT.start(), *IN_FLIGHT.end())
     }
 
     fn seed(&self, place: u32) -> u32 {
@@ -150,24 +188,30 @@ impl Log {
     }
 
     /// Gives the new record's place. It never fails: what the disk will not take stays in memory.
-    pub fn append(&mut self, row: usize, value: &[u8]) -> u32 {
-        if self.live > self.open.len() * SEGMENTS_A_BAND * self.records as usize {
-            self.open = self.open.iter().flat_map(|&segment| [segment, None]).collect();
+    pub fn append(&mut self, key: Key, value: &[u8]) -> u32 {
+        if self.live > self.bands() * SEGMENTS_A_BAND * self.records as usize && self.band_bits > 0 {
+            self.band_bits -= 1;
+            self.open = self.open.iter().map(|(band, &segment)| (2 * band, segment)).collect();
         }
-        let band = row * self.open.len() / self.rows;
-        let number = self.open[band].unwrap_or_else(|| self.open_segment());
+        let band = key.id() >> self.band_bits;
+        let number = self.open.get(&band).copied().unwrap_or_else(|| {
+            let number = self.open_segment();
+            self.open.insert(band, number);
+            number
+        });
         let start = self.segments[number as usize].bytes.as_ref().map_or(0, |bytes| bytes.len());
         let place = number * self.records + (start / self.record_bytes) as u32;
         let (seed, segment) = (self.seed(place), &mut self.segments[number as usize]);
         let bytes = segment.bytes.as_mut().and_then(Arc::get_mut).expect("the disk has not been given it");
-        bytes.extend_from_slice(&(u64::from(row as u32) << 32).to_le_bytes());
+        bytes.extend_from_slice(&[0; 4]);
+        bytes.extend_from_slice(&key.0);
         bytes.extend_from_slice(value);
         let sum = checksum(seed, &bytes[start + 4..]);
         bytes[start..start + 4].copy_from_slice(&sum);
         segment.live += 1;
         self.live += 1;
-        self.open[band] = Some(number).filter(|_| !(place + 1).is_multiple_of(self.records));
-        if self.open[band].is_none() {
+        if (place + 1).is_multiple_of(self.records) {
+            self.open.remove(&band);
             bytes.resize(self.segment_bytes, 0);
             let request = self.write_error.is_none().then(|| self.write(number));
             self.unwritten.push_back(Unwritten { segment: number, request });
@@ -180,7 +224,7 @@ impl Log {
         let number = self.free.pop().unwrap_or_else(|| {
             self.segments.push(Segment::default());
             assert!(
-                self.segments.len() * (self.records as usize) < FRAME_BIT as usize,
+                self.segments.len() * (self.records as usize) < MOST_PLACES as usize,
                 "writes stop long before"
             );
             self.segments.len() as u32 - 1
@@ -234,8 +278,10 @@ impl Log {
             self.unwritten.pop_front();
             self.end_work_on(segment);
         }
-        let has_numbers = self.segments.len() * (self.records as usize) < FRAME_BIT as usize / 4 * 3;
-        has_numbers.then_some(()).ok_or_else(|| unusable("one shard has too many rows, so use more shards"))
+        let has_numbers = self.segments.len() * (self.records as usize) < MOST_PLACES as usize / 4 * 3;
+        has_numbers
+            .then_some(())
+            .ok_or_else(|| unusable("one task has too many of a table's rows, so use more tasks"))
     }
 
     fn end_work_on(&mut self, number: u32) {
@@ -261,9 +307,9 @@ impl Log {
         Some(&bytes[(place % self.records) as usize * self.record_bytes..][HEADER_BYTES..self.record_bytes])
     }
 
-    /// Asks for at least one record, of which none is [buffered](Self::buffered). Each has its place, its row and a name.
-    pub fn read(&self, mut wanted: Vec<(u32, u32, u32)>, is_ahead: bool) -> Read {
-        wanted.sort_unstable();
+    /// Asks for at least one record, of which none is [buffered](Self::buffered). Each has its place, its key and a name.
+    pub fn read(&self, mut wanted: Vec<(u32, Key, u32)>, is_ahead: bool) -> Read {
+        wanted.sort_unstable_by_key(|it| it.0);
         let mut spans = Vec::from_iter(wanted.iter().map(|&(place, ..)| self.span(place)));
         spans.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
         wanted.iter_mut().for_each(|(place, ..)| *place = self.seed(*place));
@@ -276,8 +322,8 @@ impl Log {
     pub fn finish(&self, Read { wanted, request }: Read, mut take: impl FnMut(u32, Option<&[u8]>)) {
         let bytes = request.wait().inspect_err(|error| self.volume.note_loss(error)).unwrap_or_default();
         let mut records = bytes.chunks_exact(self.record_bytes);
-        for (seed, row, name) in wanted {
-            let found = records.next().and_then(|record| decode(seed, record)).filter(|it| it.0 == row);
+        for (seed, key, name) in wanted {
+            let found = records.next().and_then(|record| decode(seed, record)).filter(|it| it.0 == key);
             if found.is_none() {
                 self.volume.note_loss("a row does not match its checksum");
             }
@@ -322,11 +368,11 @@ impl Log {
         Some(Cleaned { segment, bytes })
     }
 
-    /// The place, the row and the value of each of its records that is whole.
-    pub fn records_of<'a>(&self, cleaned: &'a Cleaned) -> Vec<(u32, usize, &'a [u8])> {
+    /// The place, the key and the value of each of its records that is whole.
+    pub fn records_of<'a>(&self, cleaned: &'a Cleaned) -> Vec<(u32, Key, &'a [u8])> {
         let all = (cleaned.segment * self.records..).zip(cleaned.bytes.chunks_exact(self.record_bytes));
         let whole = all.filter_map(|(place, record)| Some((place, decode(self.seed(place), record)?)));
-        whole.map(|(place, (row, value))| (place, row as usize, value)).collect()
+        whole.map(|(place, (key, value))| (place, key, value)).collect()
     }
 
     /// The caller has released all of its records that it could find, but for so many that it has `left`.

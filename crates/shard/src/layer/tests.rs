@@ -7,10 +7,10 @@ use proptest::prelude::*;
 use stepwise_graph::{Initializer, UpdateKind};
 use stepwise_protocol::coverage::{Probe, take_hits};
 use stepwise_protocol::step::Watermark;
-use stepwise_protocol::{Ticket, Version};
+use stepwise_protocol::{Ticket, VariableId, Version};
 use stepwise_tensor::{DType, Tensor};
 
-use crate::{Bitmap, DiskFault, FakeDisk, FirstRows, Shard, Value, Volume};
+use crate::{Bitmap, DiskFault, FakeDisk, FirstRows, Origin, Shard, Value, Volume};
 
 const FIRST: usize = 50;
 const ROWS: usize = 300;
@@ -30,13 +30,24 @@ fn in_memory() -> Shard {
     Shard::new(FIRST, init().rows(DType::F32, &SHAPE, FIRST..FIRST + ROWS).unwrap(), version(0))
 }
 
+fn first() -> FirstRows {
+    FirstRows { init: init(), shape: SHAPE.into(), start: FIRST }
+}
+
+fn loaded(value: stepwise_tensor::Result<Value>) -> Shard {
+    Shard::loaded(FIRST, value.unwrap(), version(0), Bitmap::new(ROWS, 4 * WIDTH))
+}
+
+fn on(volume: &Volume, variable: u32) -> Shard {
+    let origin = Origin { variable: VariableId(variable), first_row: FIRST, ..Origin::default() };
+    loaded(Value::on_disk((volume, origin), DType::F32, &[ROWS, WIDTH], Some(first())))
+}
+
 fn on_disk(cached_rows: usize) -> (Shard, FakeDisk, Volume) {
     let disk = FakeDisk::default();
-    let (volume, first) =
-        (Volume::new(Arc::new(disk.clone())), FirstRows { init: init(), shape: SHAPE.into(), start: FIRST });
-    let value = Value::on_disk(&volume, DType::F32, &[ROWS, WIDTH], Some(first)).unwrap();
-    let mut shard = Shard::loaded(FIRST, value, version(0), Bitmap::new(ROWS, 4 * WIDTH));
-    shard.keep_within(allowance(cached_rows));
+    let volume = Volume::new(Arc::new(disk.clone()));
+    let shard = on(&volume, 0);
+    volume.keep_within(allowance(cached_rows));
     (shard, disk, volume)
 }
 
@@ -87,6 +98,7 @@ enum Move {
     Borrow,
     Lend,
     LetGo,
+    Unpack(usize),
 }
 
 fn moves() -> impl Strategy<Value = Vec<Move>> {
@@ -100,6 +112,7 @@ fn moves() -> impl Strategy<Value = Vec<Move>> {
         6 => rows().prop_map(Move::Read),
         6 => Just(Move::Commit),
         2 => (0..200usize).prop_map(Move::Allow),
+        1 => (0..99usize).prop_map(Move::Unpack),
         6 => prop::sample::select(vec![Move::Abort, Move::Pin, Move::Restore, Move::Borrow, Move::Lend, Move::Lend, Move::LetGo]),
     ];
     vec(one, 1..120)
@@ -110,7 +123,10 @@ proptest! {
 
     #[test]
     fn every_form_of_shard_answers_alike(moves in moves(), cached_rows in 0..100usize, cut in 1..ROWS) {
-        let mut shards = [in_memory(), in_memory(), on_disk(cached_rows).0];
+        let (paged, _, volume) = on_disk(cached_rows);
+        let packed = loaded(Value::packed(DType::F32, &[ROWS, WIDTH], first()));
+        let elastic = loaded(Value::elastic(None, DType::F32, &[ROWS, WIDTH], first()));
+        let mut shards = [in_memory(), in_memory(), packed, elastic, on(&volume, 1), paged];
         let (mut mark, mut ticket, mut reader) = (Watermark::default(), 0, None);
         let mut committed = version(0);
         for step in moves {
@@ -134,7 +150,8 @@ proptest! {
                     Move::Write(kind, rows) => write(shard, ticket, *kind, rows)?,
                     Move::ReadAhead(rows) => shard.read_ahead(&ids(rows)),
                     Move::Abort => prop_assert!(shard.rewind(committed)),
-                    Move::Allow(rows) => shard.keep_within(allowance(*rows)),
+                    Move::Allow(rows) => volume.keep_within(allowance(*rows)),
+                    Move::Unpack(rows) => _ = shard.unpack(rows * 4 * WIDTH),
                     _ => {}
                 }
                 shard.fold(&mark);
@@ -147,28 +164,30 @@ proptest! {
                     Move::Read(rows) => shard.read_rows(old, &ids(rows)).map(Result::unwrap),
                     _ => shard.read(old),
                 });
-                prop_assert!(answers[0].is_some() && answers[0] == answers[1] && answers[0] == answers[2]);
+                prop_assert!(answers[0].is_some() && answers.iter().all(|it| *it == answers[0]));
             }
             // One on disk is loaded again instead, if it has been written whole since.
             if let (Move::Restore, Some(pin)) = (&step, mark.pins.first())
-                && shards[2].restore(version(pin.0), version(ticket))
+                && shards[5].restore(version(pin.0), version(ticket))
             {
-                prop_assert!(shards[..2].iter_mut().all(|it| it.restore(version(pin.0), version(ticket))));
+                prop_assert!(shards[..5].iter_mut().all(|it| it.restore(version(pin.0), version(ticket))));
                 committed = version(ticket);
                 mark = Watermark { committed: committed.ticket, ..Watermark::default() };
             }
         }
         let expected = shards[0].value().to_tensor()?;
-        let [whole, beside, paged] = shards.map(|it| it.into_value().into_portions(&[cut, ROWS - cut]).unwrap());
-        prop_assert_eq!(paged[1].to_tensor()?, expected.slice_rows(cut..ROWS));
+        let all = shards.map(|it| it.into_value().into_portions(&[cut, ROWS - cut]).unwrap());
+        prop_assert!(all.iter().all(|it| it[1].to_tensor() == Ok(expected.slice_rows(cut..ROWS))));
         let (mut firsts, mut seconds) = (Vec::new(), Vec::new());
-        for mut portions in [whole, beside, paged] {
+        for mut portions in all {
             seconds.extend(portions.pop());
             firsts.extend(portions.pop());
         }
-        seconds.rotate_left(1);
+        seconds.rotate_left(cut % 6);
         for (first, second) in firsts.into_iter().zip(seconds) {
-            prop_assert_eq!(&Value::join(vec![first, second])?.to_tensor()?, &expected);
+            let joined = Value::join(vec![first, second])?;
+            joined.assert_invariants();
+            prop_assert_eq!(&joined.to_tensor()?, &expected);
         }
     }
 
@@ -231,11 +250,11 @@ fn memory_and_disk_stay_bounded_and_busy_rows_stay_in_memory() {
 
 #[test]
 fn rows_that_are_read_ahead_need_no_further_request() {
-    let (mut shard, disk, _) = on_disk(60);
+    let (mut shard, disk, volume) = on_disk(60);
     let all = Vec::from_iter(0..ROWS);
     write(&mut shard, 1, UpdateKind::ScatterAssign, &all).unwrap();
-    shard.keep_within(0);
-    shard.keep_within(allowance(60));
+    volume.keep_within(0);
+    volume.keep_within(allowance(60));
     let before = disk.requests();
     all[..24].chunks(6).for_each(|rows| shard.read_ahead(&ids(rows)));
     assert_eq!(disk.requests(), before + 4);
@@ -244,11 +263,76 @@ fn rows_that_are_read_ahead_need_no_further_request() {
 }
 
 #[test]
+fn a_table_and_its_state_come_from_the_disk_together() {
+    let [together, apart] = [0, 1].map(|other| {
+        let disk = FakeDisk::default();
+        let volumes = [(); 2].map(|()| Volume::new(Arc::new(disk.clone())));
+        let mut shards = [on(&volumes[0], 0), on(&volumes[other], 1)];
+        volumes.iter().for_each(|it| it.keep_within(allowance(60) * (2 - other)));
+        for step in 1..500 {
+            for shard in &shards {
+                shard.read_rows(version(step - 1), &ids(&busy_rows(step))).unwrap().unwrap();
+            }
+            for shard in &mut shards {
+                write(shard, step, UpdateKind::ScatterAdd, &busy_rows(step)).unwrap();
+                commit(shard, step);
+            }
+        }
+        disk.transfers()
+    });
+    // Half would be best, but a segment here holds so few rows that many pairs are split between two.
+    assert!(together < apart * 4 / 5, "{together} and {apart}");
+}
+
+#[test]
+fn a_shard_on_disk_is_cut_and_joined_with_no_request_and_a_portion_that_goes_frees_its_rows() {
+    let (mut shard, disk, _) = on_disk(20);
+    write(&mut shard, 1, UpdateKind::ScatterAssign, &Vec::from_iter(0..ROWS)).unwrap();
+    let (expected, before) = (shard.value().to_tensor().unwrap(), disk.requests());
+    let mut portions = shard.into_value().into_portions(&[100, 100, 100]).unwrap();
+    portions.pop();
+    let joined = Value::join(portions).unwrap();
+    assert_eq!((disk.requests(), joined.stored()), (before, 200));
+    joined.assert_invariants();
+    assert_eq!(joined.to_tensor().unwrap(), expected.slice_rows(0..200));
+}
+
+#[test]
+fn an_elastic_shard_of_billions_of_rows_keeps_its_old_versions_and_marks_in_little_memory() {
+    let (shape, rows) =
+        ([1 << 31, WIDTH], |step: u64| Vec::from_iter((0..50).map(|at| (at + step as usize) % 70 * 30_001)));
+    let first = FirstRows { init: init(), shape: shape.into(), start: 0 };
+    let value = Value::elastic(None, DType::F32, &shape, first).unwrap();
+    let mut shard = Shard::loaded(0, value, version(0), Bitmap::new(shape[0], 4 * WIDTH));
+    let (mut pinned, all) = (None, ids(&Vec::from_iter((0..70).map(|at| at * 30_001))));
+    for step in 1..40 {
+        write(&mut shard, step, UpdateKind::ScatterAdd, &[rows(step), rows(step + 3)].concat()).unwrap();
+        shard.fold(&Watermark { committed: Ticket(step), pins: vec![Ticket(3)], ..Watermark::default() });
+        let old = shard.read_rows(version(3), &all);
+        assert!(step < 3 || *pinned.get_or_insert(old.clone()) == old && old.is_some());
+    }
+    let (_, marks) = shard.marks().into_tensor(true).unwrap();
+    assert!(shard.value().memory_bytes() + shard.past_bytes().0 + marks.bytes().len() < 200_000);
+
+    shard.limit_growth(shard.value().memory_bytes() + 40 * 4 * WIDTH);
+    let before = shard.read_rows(version(39), &ids(&Vec::from_iter(0..99)));
+    let error = write(&mut shard, 40, UpdateKind::ScatterAdd, &Vec::from_iter(0..99)).unwrap_err();
+    assert!(error.to_string().contains("--disk"), "{error}");
+    assert_eq!(shard.read_rows(version(39), &ids(&Vec::from_iter(0..99))), before);
+    write(&mut shard, 40, UpdateKind::ScatterAdd, &rows(0)).unwrap();
+}
+
+#[test]
 fn rows_that_were_never_written_take_no_room() {
     let (disk, shape) = (FakeDisk::default(), [1 << 31, WIDTH]);
     let first = FirstRows { init: init(), shape: shape.into(), start: 0 };
-    let mut value =
-        Value::on_disk(&Volume::new(Arc::new(disk.clone())), DType::F32, &shape, Some(first)).unwrap();
+    let mut value = Value::on_disk(
+        (&Volume::new(Arc::new(disk.clone())), Origin::default()),
+        DType::F32,
+        &shape,
+        Some(first),
+    )
+    .unwrap();
     value.put((0..1000).map(|at| (at * 2_000_003, &[1; 4 * WIDTH][..])));
     assert!(value.memory_bytes() + disk.bytes() < 2 << 20);
     let mut out = [0; 8 * WIDTH];
@@ -290,7 +374,9 @@ fn a_reader_of_an_older_version_gets_the_shards_own_tensor() {
 fn a_scan_of_an_aged_log_reads_whole_segments() {
     const MANY: usize = 20_000;
     let disk = FakeDisk::default();
-    let mut value = Value::on_disk(&Volume::new(Arc::new(disk.clone())), DType::I64, &[MANY], None).unwrap();
+    let mut value =
+        Value::on_disk((&Volume::new(Arc::new(disk.clone())), Origin::default()), DType::I64, &[MANY], None)
+            .unwrap();
     let scattered = (0..5 * MANY).map(|at| (at.pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) % MANY);
     let rows = Vec::from_iter(
         scattered.chain((0..MANY).map(|at| at * 7919 % MANY)).map(|it| (it, it.to_le_bytes())),

@@ -39,8 +39,7 @@ pub(super) fn instead_of(
         (Action::Read(_) | Action::ReadUnlessKept(_), _)
             if shard.is_sparse() || !is_tensor || is_large && !shard.holds_whole(version) =>
         {
-            let rows = shard.lend(version);
-            Some(Work::Rows(SlicedRead { ids: None, done: rows.as_ref().map_or(0, Tensor::rows), rows }))
+            Some(Work::Rows(SlicedRead::of_all(shard, version)))
         }
         (Action::Write(_, updates), given) if !shard.is_sparse() => {
             let is_swap = matches!((&updates[..], &*given), ([UpdateKind::Assign], [x]) if x.bytes().len() == shard.value().size());
@@ -65,7 +64,9 @@ pub(super) fn instead_of(
             // Each update of the whole shard makes a copy of it, and the memory limit is only looked at between slices.
             let copies = updates.iter().filter(|&&kind| !is_scatter(kind)).count();
             let copied_bytes = if is_swap { 0 } else { copies * shard.value().size() };
-            (is_spilled || rows as f64 * row_ns + copied_bytes as f64 * BYTE_NS > longest)
+            (is_spilled
+                || copies > 0 && !is_tensor
+                || rows as f64 * row_ns + copied_bytes as f64 * BYTE_NS > longest)
                 .then(|| Work::Scatter(SlicedWrite::new(updates, std::mem::take(inputs))))
         }
         _ => None,
@@ -177,6 +178,11 @@ impl SlicedWrite {
         version: Version,
         thresholds: &Thresholds,
     ) -> Result<Progress> {
+        let needs_all =
+            || !self.updates.iter().copied().all(is_scatter) || self.inputs.iter().any(Tensor::is_spilled);
+        if needs_all() && shard.unpack(thresholds.copied_bytes) {
+            return Ok(Progress::Paused);
+        }
         let most = rows_a_slice(shard.value(), thresholds);
         if self.spilled.is_none() {
             self.stage_or_spill(shard, version, most)?;
@@ -198,7 +204,7 @@ impl SlicedWrite {
         let count = self.inputs.len().min(1 + usize::from(is_scatter(kind)));
         let mut inputs: Vec<_> = self.inputs.drain(..count).collect();
         let value = shard.value();
-        let is_swapped = |x: &Tensor| x.is_spilled() || value.is_on_disk() && x.shape() == value.shape();
+        let is_swapped = |x: &Tensor| x.is_spilled() || value.stays_layered() && x.shape() == value.shape();
         self.spilled = match (kind, &mut inputs[..]) {
             (UpdateKind::Assign, [x]) if is_swapped(x) => Some(Box::new(SpilledWrite::new(None, x))),
             (UpdateKind::Add, [x]) if is_swapped(x) => Some(Box::new(SpilledWrite::adding(x))),
@@ -237,9 +243,27 @@ pub(super) struct SlicedRead {
 }
 
 impl SlicedRead {
+    /// It has nothing left to do if the shard can give or lend its own tensor.
+    fn of_all(shard: &mut Shard, version: Version) -> Self {
+        let is_whole = !shard.is_sparse() && shard.holds_whole(version);
+        let rows = if is_whole { shard.read(version) } else { shard.lend(version) };
+        Self { ids: None, done: rows.as_ref().map_or(0, Tensor::rows), rows }
+    }
+
     /// Reads the next slice. The shard holds `version` for as long as the step that needs it is running.
-    pub fn resume(&mut self, shard: &Shard, version: Version, thresholds: &Thresholds) -> Result<Progress> {
+    pub fn resume(
+        &mut self,
+        shard: &mut Shard,
+        version: Version,
+        thresholds: &Thresholds,
+    ) -> Result<Progress> {
         const AWAITED: &str = "the version was awaited";
+        if self.ids.is_none() && self.rows.is_none() {
+            if shard.unpack(thresholds.copied_bytes) {
+                return Ok(Progress::Paused);
+            }
+            *self = Self::of_all(shard, version);
+        }
         let (value, width) = (shard.value(), shard.value().row_bytes());
         let (count, most) = match &self.ids {
             Some(ids) => (ids.len(), rows_a_slice(value, thresholds)),

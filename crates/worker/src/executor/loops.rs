@@ -100,7 +100,11 @@ impl Executor {
         let outcome = match (&mut turn.work, run.needed(table, &instruction.action)) {
             _ if run.awaited(table, turn.instruction, shards).is_some() => Err(shard_gone(instruction)),
             (Work::Rows(read), Some((workspace, id, version))) => contain_panic(instruction, || {
-                read.resume(&shards[&(workspace, id)], version, &self.thresholds)
+                read.resume(
+                    shards.get_mut(&(workspace, id)).expect("it was just looked for"),
+                    version,
+                    &self.thresholds,
+                )
             }),
             (Work::Scatter(write), Some((workspace, id, _))) => {
                 let _charging = run.holder.as_ref().map(|holder| holder.charging_writes(&[]));

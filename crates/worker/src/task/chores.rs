@@ -13,12 +13,11 @@ use stepwise_protocol::control::{
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::hedging::SMALL_WRITE_BYTES;
 use stepwise_protocol::{ChoreId, Epoch, Part, Piece, ShardId, Version, WorkspaceId, without_file_names};
-use stepwise_shard::Volume;
 use stepwise_tensor::TensorError;
 
 use super::TaskOutput;
 use super::import::Import;
-use super::load::Load;
+use super::load::{Housing, Load};
 use super::save::{Save, SaveBudget, SpareBuffers};
 use crate::FromTask;
 use crate::executor::{Executor, Shards};
@@ -245,13 +244,6 @@ pub(super) fn invalid(error: TensorError) -> ChoreError {
     ChoreError::Invalid(error.to_string())
 }
 
-fn new_load(recipe: Recipe, volume: Option<&Volume>) -> Result<Load, ChoreError> {
-    match volume {
-        Some(volume) => Load::to_disk(recipe, volume),
-        None => Load::new(recipe),
-    }
-}
-
 fn answer(chores: &[ChoreId], outcome: &Result<ChoreOutput, ChoreError>, outputs: &mut Vec<TaskOutput>) {
     outputs.extend(chores.iter().map(|&chore| TaskOutput::Agent(FromTask::Chore(chore, outcome.clone()))));
 }
@@ -297,17 +289,22 @@ impl Chores {
     }
 
     /// A preload is used only if its recipe is the very same, names and checksums too.
-    fn load_for(&mut self, recipe: Recipe, volume: Option<&Volume>) -> Result<Load, ChoreError> {
+    fn load_for(
+        &mut self,
+        recipe: Recipe,
+        shard: (WorkspaceId, ShardId),
+        housing: Housing,
+    ) -> Result<Load, ChoreError> {
         let preload = self.preloads.extract_if(.., |_, load| load.follows(&recipe)).next();
         Probe::ForkUsedPreload.hit_if(preload.is_some());
-        preload.map_or_else(|| new_load(recipe, volume), |(_, load)| Ok(*load))
+        preload.map_or_else(|| Load::of_shard(recipe, shard, housing), |(_, load)| Ok(*load))
     }
 
-    /// `room` is what a new preload may take, and `volume` is where a new load is to keep its rows, if not in memory.
+    /// `room` is what a new preload may take.
     pub(super) fn begin(
         &mut self,
         order: ChoreOrder,
-        (room, volume): (usize, Option<&Volume>),
+        (room, housing): (usize, Housing),
         now: Duration,
         shards: &mut Shards,
         outputs: &mut Vec<TaskOutput>,
@@ -355,11 +352,11 @@ impl Chores {
                         load.resume();
                         return chores.push(id);
                     }
-                    _ => self.load_for(recipe, volume).map(|load| Work::Load(load, Destination::InUse)),
+                    _ => self.load_for(recipe, key, housing).map(|load| Work::Load(load, Destination::InUse)),
                 }
             }
             Chore::LoadSuccessor(recipe) => {
-                new_load(recipe, volume).map(|load| Work::Load(load, Destination::Successor))
+                Load::of_shard(recipe, key, housing).map(|load| Work::Load(load, Destination::Successor))
             }
             Chore::Save(order) if self.resume_save(id, key, version, &order, outputs) => return,
             Chore::Save(order) => {

@@ -533,6 +533,7 @@ fn narrowed(recipe: &Recipe, rows: Range<usize>) -> Recipe {
         saved: needed(&recipe.saved),
         rows,
         is_sparse: false,
+        is_elastic: false,
     }
 }
 

@@ -48,6 +48,7 @@ impl Links {
                 saved: Vec::new(),
                 rows,
                 is_sparse: false,
+                is_elastic: false,
             };
             Load::new(recipe).ok().map(Box::new)
         });

@@ -7,8 +7,8 @@ use std::task::Poll;
 
 use stepwise_protocol::control::{ChoreError, Recipe};
 use stepwise_protocol::coverage::Probe;
-use stepwise_protocol::{Part, Piece, Rows, Version};
-use stepwise_shard::{Bitmap, FirstRows, Packing, Shard, Value, Volume};
+use stepwise_protocol::{Part, Piece, Rows, ShardId, Version, WorkspaceId};
+use stepwise_shard::{Bitmap, FirstRows, Origin, Packing, Shard, Value, Volume};
 use stepwise_tensor::{DType, Tensor, TensorError};
 
 use super::TaskOutput;
@@ -31,6 +31,18 @@ const THREAD_BYTES: usize = 4 << 20;
 const NEWS_BYTES: usize = 64 << 20;
 /// Once a load has begun to lay down parts from the store, the leader hears of it each time that this much more is done.
 const NEWS_BYTES_OF_PARTS: usize = 4 << 20;
+
+/// A shard is packed only if its parts come to less than one part in this many of it.
+const PACKED_SHARE: u64 = 4;
+
+/// What a task allows a new shard.
+#[derive(Clone, Copy)]
+pub(super) struct Housing<'a> {
+    /// Where it is to keep its rows, if not in memory.
+    pub volume: Option<&'a Volume>,
+    /// See [`crate::Thresholds::least_packed_bytes`].
+    pub least_packed_bytes: (usize, usize),
+}
 
 pub(super) struct Load {
     recipe: Recipe,
@@ -66,17 +78,31 @@ pub(super) fn shape_of(recipe: &Recipe) -> Vec<usize> {
 }
 
 impl Load {
-    /// One that writes only the rows of parts, and those straight to a disk.
-    pub(super) fn to_disk(recipe: Recipe, volume: &Volume) -> Result<Self, ChoreError> {
-        let first = FirstRows {
-            init: recipe.source.init.clone(),
-            shape: recipe.shape.clone(),
-            start: recipe.rows.start,
+    /// One for a task's own shard. If it can, it writes only the rows of parts, and leaves the others to the initializer.
+    pub(super) fn of_shard(
+        recipe: Recipe,
+        (workspace, shard): (WorkspaceId, ShardId),
+        Housing { volume, least_packed_bytes }: Housing,
+    ) -> Result<Self, ChoreError> {
+        let (dtype, shape, start) = (recipe.dtype, shape_of(&recipe), recipe.rows.start);
+        let first = || FirstRows { init: recipe.source.init.clone(), shape: recipe.shape.clone(), start };
+        let disk = volume.map(|it| (it, Origin { workspace, variable: shard.variable, first_row: start }));
+        let (bytes, rows) = (Tensor::bytes_for(dtype, &shape).map_err(invalid)?, recipe.rows.len());
+        let is_worth_packing = !recipe.is_sparse
+            && !shape.is_empty()
+            && (1..1 << 31).contains(&rows)
+            && bytes >= least_packed_bytes.0.max(least_packed_bytes.1 * rows)
+            && bytes_to_read(&recipe) < bytes as u64 / PACKED_SHARE;
+        let value = match disk {
+            _ if recipe.is_elastic => Value::elastic(disk, dtype, &shape, first()),
+            Some(disk) => Value::on_disk(disk, dtype, &shape, Some(first())),
+            None if is_worth_packing => Value::packed(dtype, &shape, first()),
+            None => return Self::new(recipe),
         };
-        let value = Value::on_disk(volume, recipe.dtype, &shape_of(&recipe), Some(first));
         Ok(Self::over(recipe, value.map_err(invalid)?))
     }
 
+    /// One that makes a tensor.
     pub(super) fn new(recipe: Recipe) -> Result<Self, ChoreError> {
         let shape = shape_of(&recipe);
         let is_mostly_read = Tensor::bytes_for(recipe.dtype, &shape)
@@ -89,12 +115,12 @@ impl Load {
         Ok(Self::over(recipe, value.map_err(invalid)?.into()))
     }
 
-    /// Lays the rows down in `value`, which is all zeroes, or else is on disk and has the initializer's rows.
+    /// Lays the rows down in `value`, which is all zeroes, or else is a layer and has the initializer's rows.
     pub(super) fn over(recipe: Recipe, value: Value) -> Self {
         let (mut unfilled, mut covered): (Vec<_>, _) =
             (recipe.implicit.iter().rev().cloned().collect(), Vec::new());
         if recipe.is_sparse
-            || value.is_on_disk()
+            || value.tensor().is_none()
             || recipe.source.init.is_zero() && !recipe.source.parts.is_empty()
         {
             // The new value is blank, zero or initialized already, and the parts may be about to overwrite all of it.
@@ -188,7 +214,8 @@ impl Load {
             let Part { path, bytes, .. } = self.part(self.laid).clone();
             self.value.prepare_to_write().map_err(invalid)?;
             self.lay(&piece).map_err(|why| ChoreError::Damaged(format!("the part {path} {why}")))?;
-            if self.laid >= self.recipe.source.parts.len() {
+            // Rule: an elastic shard's rewrites stand for the parts of its first value too.
+            if self.recipe.is_elastic || self.laid >= self.recipe.source.parts.len() {
                 self.mark_written(&piece.rows);
             } else if let Rows::Range(rows) = piece.rows {
                 self.skip_filling_before(rows.end);
@@ -253,7 +280,7 @@ impl Load {
         self.skip_filling_before(rows.end);
         let Recipe { source, dtype, shape, rows: own, .. } = &self.recipe;
         let row_bytes = self.value.row_bytes();
-        let all = self.value.bytes_mut().expect("a value on disk needs no filling");
+        let all = self.value.bytes_mut().expect("a layer needs no filling");
         let to = &mut all[(rows.start - own.start) * row_bytes..][..rows.len() * row_bytes];
         // The rows are made a few at a time, so that they are still in the cache when they are copied.
         let fill = |offset: usize, to: &mut [u8]| {

@@ -34,8 +34,10 @@ use stepwise_tensor::account::Charging;
 use self::chores::Chores;
 pub use self::chores::PartId;
 use self::lagging::LaggingCopies;
+use self::load::Housing;
 use self::occupancy::Occupancies;
 pub use self::paging::Paging;
+use self::paging::limit_growth;
 use self::reads::Reads;
 pub use self::save::SaveBudget;
 use self::stream::Streams;
@@ -238,7 +240,7 @@ impl Task {
             ToTask::Uninstall(plan) => self.executor.uninstall(plan),
             ToTask::Launch(launch) => {
                 if self.executor.launch(&launch, Vec::new()) {
-                    self.paging.iter().for_each(|paging| paging.share_memory(&mut self.shards));
+                    self.share_memory(launch.key.workspace);
                     self.unfolded.push((launch.key.workspace, launch.watermark));
                     let can_wait = self.unsaved_bytes().unwrap_or(0) > 0 && !self.executor.is_cramped();
                     if self.unfolded.len() > MOST_UNFOLDED || !can_wait {
@@ -499,7 +501,11 @@ impl Task {
                     thresholds,
                 ));
             }
-            _ => self.chores.begin(order, (room, volume), self.now(), &mut self.shards, &mut self.outputs),
+            _ => {
+                let housing =
+                    Housing { volume, least_packed_bytes: self.executor.thresholds().least_packed_bytes };
+                self.chores.begin(order, (room, housing), self.now(), &mut self.shards, &mut self.outputs)
+            }
         }
         // The leader keeps no room for unfinished copies either.
         if !self.streams.unfinished.received.is_empty()
@@ -534,6 +540,16 @@ impl Task {
         let held: usize = self.shards.values().map(|shard| shard.value().memory_bytes()).sum();
         let set_aside = self.lagging.bytes() + self.streams.unfinished.bytes(&self.shards);
         held + self.chores.coming_bytes() + self.streams.incoming_bytes() + set_aside
+    }
+
+    /// Tells the shards that have no fixed size how much memory they may take, before a step of this workspace.
+    #[inline]
+    fn share_memory(&mut self, workspace: WorkspaceId) {
+        match (&self.paging, self.memory_bytes) {
+            (Some(paging), _) => paging.share_memory(&self.shards),
+            (None, Some(bytes)) if self.occupancies.has(workspace) => limit_growth(&mut self.shards, bytes),
+            (None, _) => {}
+        }
     }
 
     fn drop_preloads(&mut self) {
@@ -667,15 +683,15 @@ impl Task {
         let first = (workspace, ShardId { variable: VariableId(0), index: 0 });
         let mut own = self.shards.range_mut(first..).take_while(|((owner, _), _)| *owner == workspace);
         let mut budget = self.executor.thresholds().old_rows_budget;
-        let mut has_sparse = false;
+        let mut any_grows = false;
         let is_done = own.all(|((_, id), shard)| {
-            has_sparse |= shard.is_sparse();
+            any_grows |= shard.is_sparse() || shard.value().is_elastic();
             let is_done = shard.fold_within(&watermark.for_shard(id.variable, shard.rows()), &mut budget);
             shard.watch_restore_points(|| Duration::from_nanos(self.executor.now() as u64));
             self.released_bytes += shard.take_released_bytes();
             is_done
         });
-        if has_sparse {
+        if any_grows {
             self.outputs.extend(self.occupancies.review(workspace, &self.shards));
         }
         if is_done && watermark.pins.is_empty() && watermark.saving.is_empty() {

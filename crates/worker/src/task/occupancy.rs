@@ -1,4 +1,4 @@
-//! Tells the leader what sparse shards store, which their declarations do not say.
+//! Tells the leader what sparse and elastic shards store, which their declarations do not say.
 
 use std::collections::BTreeMap;
 
@@ -13,8 +13,10 @@ use crate::executor::Shards;
 const GROWTH: u64 = 16;
 /// ...or has shrunk to one part in this many, or to the least that it counts for.
 const SHRINKAGE: u64 = 4;
+/// About what each row of an elastic shard takes in its index.
+const INDEX_BYTES: usize = 16;
 
-/// What the leader has been told in each workspace's present epoch. A workspace with no sparse shard here has no entry.
+/// What the leader has been told in each workspace's present epoch. A workspace with no such shard here has no entry.
 #[derive(Default)]
 pub(super) struct Occupancies(BTreeMap<WorkspaceId, BTreeMap<ShardId, u64>>);
 
@@ -39,9 +41,13 @@ impl Occupancies {
         let first = (workspace, ShardId { variable: VariableId(0), index: 0 });
         let own = shards.range(first..).take_while(|((owner, _), _)| *owner == workspace);
         let (all_told, mut news) = (self.0.entry(workspace).or_default(), Vec::new());
-        for (&(_, id), shard) in own.filter(|(_, shard)| shard.is_sparse()) {
+        for (&(_, id), shard) in own.filter(|(_, shard)| shard.is_sparse() || shard.value().is_elastic()) {
             let least = Occupancy::least_bytes((shard.rows().len() * shard.value().row_bytes()) as u64);
-            let (is_empty, bytes) = (shard.is_blank(), (shard.value().size() as u64).max(least));
+            let (is_empty, stored) = match shard.value() {
+                value if value.is_elastic() => (false, value.stored() * (value.row_bytes() + INDEX_BYTES)),
+                value => (shard.is_blank(), value.size()),
+            };
+            let bytes = (stored as u64).max(least);
             let is_news = |&told: &u64| {
                 bytes > told + told / GROWTH || bytes < told / SHRINKAGE || is_empty && bytes < told
             };

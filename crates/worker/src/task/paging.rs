@@ -1,7 +1,8 @@
-//! Which of a task's shards keep their rows on its disk, and how much memory each has for its busy ones.
+//! Which of a task's shards keep their rows on its disk, and how much memory is left for those and for elastic ones.
 
 use std::sync::Arc;
 
+use stepwise_graph::Occupancy;
 use stepwise_protocol::control::Chore;
 use stepwise_shard::{Disk, Volume};
 use stepwise_tensor::Tensor;
@@ -9,7 +10,7 @@ use stepwise_tensor::Tensor;
 use super::load::shape_of;
 use crate::executor::Shards;
 
-/// The shards of a task with a disk take this many hundredths of its memory. The rest is for steps and old versions.
+/// Shards that are elastic or on disk grow until a task's shards take this many hundredths of its memory. The rest is for steps and old versions.
 const SHARDS_PERCENT: usize = 75;
 /// A new shard goes to disk unless it and the others that are not there take at most this many hundredths of the memory.
 const WHOLE_PERCENT: usize = 25;
@@ -48,6 +49,10 @@ impl Paging {
     /// Where the shard that a chore makes is to keep its rows, if not in memory. A sparse one stores few, and always has them there.
     pub(super) fn volume_for(&self, chore: &Chore, whole_bytes: usize) -> Option<&Volume> {
         let (dtype, shape) = match chore {
+            Chore::Load(recipe) | Chore::LoadSuccessor(recipe) if recipe.is_elastic => {
+                return Some(&self.volume);
+            }
+            Chore::Copy(pass) if pass.elastic.is_some() => return Some(&self.volume),
             Chore::Load(recipe) | Chore::LoadSuccessor(recipe) if !recipe.is_sparse => {
                 (recipe.dtype, shape_of(recipe))
             }
@@ -58,21 +63,25 @@ impl Paging {
         let is_favoured =
             size < rows.saturating_mul(NARROW_ROW_BYTES) || size <= self.memory_bytes / SMALL_SHARE;
         let room = self.share(WHOLE_PERCENT << usize::from(is_favoured)).saturating_sub(whole_bytes);
-        (size > room).then_some(&self.volume)
+        (size > room && size > 0).then_some(&self.volume)
     }
 
-    /// Divides the memory that the other shards leave among those on disk, by how much each stores. Each has some room to grow.
-    pub(super) fn share_memory(&self, shards: &mut Shards) {
-        let (mut room, mut count, mut stored) = (self.share(SHARDS_PERCENT), 0, 0);
-        for value in shards.values().map(|shard| shard.value()) {
-            match value.is_on_disk() {
-                true => (count, stored) = (count + 1, stored + value.stored_bytes()),
-                false => room = room.saturating_sub(value.memory_bytes()),
-            }
-        }
-        for shard in shards.values_mut().filter(|shard| shard.value().is_on_disk()) {
-            let weight = (shard.value().stored_bytes() + room / count) as f64 / (stored + room + 1) as f64;
-            shard.keep_within((room as f64 * weight) as usize);
-        }
+    /// Gives the shards on disk the memory that the others leave.
+    pub(super) fn share_memory(&self, shards: &Shards) {
+        let others = shards.values().map(|shard| shard.value()).filter(|value| !value.is_on_disk());
+        self.volume
+            .keep_within(self.share(SHARDS_PERCENT).saturating_sub(others.map(|it| it.memory_bytes()).sum()));
+    }
+}
+
+/// Lets each elastic shard of a task with no disk grow into the memory that the shards leave, or to the least that the leader counts it for.
+///
+/// Rule: a table that outgrows its task fails its own writes, and leaves room for everybody's steps.
+pub(super) fn limit_growth(shards: &mut Shards, memory_bytes: usize) {
+    let taken = shards.values().map(|shard| shard.value().memory_bytes()).sum();
+    let room = (memory_bytes / 100 * SHARDS_PERCENT).saturating_sub(taken);
+    for shard in shards.values_mut().filter(|shard| shard.value().is_elastic()) {
+        let least = Occupancy::least_bytes(shard.value().size() as u64) as usize;
+        shard.limit_growth(least.max(shard.value().memory_bytes() + room));
     }
 }

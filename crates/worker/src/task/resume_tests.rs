@@ -75,6 +75,7 @@ impl Ends {
             first_row: 0,
             is_last,
             is_sparse: self.is_sparse,
+            elastic: None,
         };
         let version = self.shards[SENDER][&SHARD].head();
         let ask = self.streams[RECEIVER].begin_pass(SHARD, (pass, ChoreId(1), version), (None, None));

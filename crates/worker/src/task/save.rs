@@ -109,7 +109,12 @@ impl Save {
         let selection = shard.begin_save(version, &order)?;
         Probe::LayersMerged.hit_if(selection.since() != order.since);
         let runs: Vec<_> = selection.runs().iter().rev().cloned().collect();
-        let (bytes, row_bytes) = (shard.value().size(), shard.value().row_bytes());
+        let row_bytes = shard.value().row_bytes();
+        let bytes = if shard.value().is_elastic() {
+            shard.value().stored() * row_bytes
+        } else {
+            shard.value().size()
+        };
         let piece_bytes = (bytes / 128).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
         let longest_run = runs.iter().map(|run| run.count).max().unwrap_or(0);
         let piece_rows = piece_bytes.div_ceil(row_bytes.max(1)).min(longest_run);

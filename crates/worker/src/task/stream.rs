@@ -12,7 +12,7 @@ use stepwise_program::TaskId;
 use stepwise_protocol::control::{Backlog, ChoreError, ChoreOutput, Pass};
 use stepwise_protocol::window::Window;
 use stepwise_protocol::{ChoreId, ShardId, StreamId, Version, WorkspaceId};
-use stepwise_shard::{Marks, Packing, RowBatch, Shard, Value, Volume};
+use stepwise_shard::{FirstRows, Marks, Origin, Packing, RowBatch, Shard, Value, Volume};
 use stepwise_tensor::{DType, Tensor, TensorError};
 
 use super::TaskOutput;
@@ -117,8 +117,8 @@ impl Streams {
         let Incoming {
             shard, value, mut resumes, earlier_pieces, is_rescue, pass: (pass, ..), received, ..
         } = incoming;
-        // A pass over a sparse shard sends all of it, or nothing.
-        if !pass.is_sparse {
+        // A pass over a sparse shard sends all of it, or nothing. An elastic copy always begins afresh.
+        if !pass.is_sparse && pass.elastic.is_none() {
             let unbroken = (0..).zip(received).take_while(|(due, number)| due == number).count();
             // A stream that is refused between two passes is opened again under its id, and its pieces are counted afresh.
             resumes.retain(|(earlier, _)| *earlier != pass.stream);
@@ -178,6 +178,8 @@ impl Streams {
         (pass, chore, version): (Pass, ChoreId, Version),
         (lagging, volume): (Option<Shard>, Option<&Volume>),
     ) -> TaskOutput {
+        let origin = Origin { workspace: shard.0, variable: shard.1.variable, first_row: pass.first_row };
+        let disk = volume.map(|volume| (volume, origin));
         let (stream, opens) = (pass.stream, !self.incoming.contains_key(&pass.stream));
         let fits = |copy: &Shard| copy.rows().start == pass.first_row && copy.value().shape() == pass.shape;
         let is_like =
@@ -191,6 +193,13 @@ impl Streams {
                 is_rescue = incoming.is_rescue;
                 Ok(incoming.value)
             }
+            // Rule: an elastic copy begins blank, since the sender leaves out every row that it has not stored.
+            (None, ..) if let Some((init, shape)) = pass.elastic.as_deref().cloned() => Value::elastic(
+                disk,
+                pass.dtype,
+                &pass.shape,
+                FirstRows { init, shape, start: pass.first_row },
+            ),
             (None, Some(copy), _) => {
                 base = Some(copy.head());
                 Ok(copy.into_value())
@@ -199,8 +208,8 @@ impl Streams {
                 (resumes, is_rescue) = (copy.progress, copy.is_rescue);
                 Ok(copy.value)
             }
-            (None, None, None) => match volume {
-                Some(volume) => Value::on_disk(volume, pass.dtype, &pass.shape, None),
+            (None, None, None) => match disk {
+                Some(disk) => Value::on_disk(disk, pass.dtype, &pass.shape, None),
                 None => Tensor::prefaulted(pass.dtype, &pass.shape).map(Value::from),
             },
         };
@@ -284,7 +293,11 @@ impl Streams {
         {
             let RowBatch { rows, values, next, exact, is_of_first_pass } =
                 shard.take_unsent(stream, outgoing.next_row, room.max(least_bytes))?.ok()?;
-            let (since, marks) = exact.map(|_| shard.marks().to_tensor()).transpose().ok()?.unzip();
+            let (since, marks) = exact
+                .map(|_| shard.marks().into_tensor(shard.value().is_elastic()))
+                .transpose()
+                .ok()?
+                .unzip();
             let bytes = rows.bytes().len() + values.bytes().len();
             let tensors = [rows, values].into_iter().chain(marks).collect();
             let (number, ends_pass, exact) = (outgoing.sent, next.is_none(), exact.zip(since));
@@ -455,6 +468,7 @@ mod tests {
             first_row: 0,
             is_last: true,
             is_sparse: false,
+            elastic: None,
             is_urgent: false,
         };
         let mut link = VecDeque::from([ends[1].begin_pass(shard, (pass, ChoreId(1), version), (None, None))]);

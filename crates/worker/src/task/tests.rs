@@ -28,6 +28,7 @@ fn ask_to_load(task: &mut Task, save: u64) {
         implicit,
         saved,
         is_sparse: false,
+        is_elastic: false,
     });
     give(task, (WORKSPACE, 0, Priority::Normal), ChoreId(1), chore);
 }
@@ -649,6 +650,7 @@ fn forked(prefix: &str) -> Recipe {
         implicit,
         saved: Vec::new(),
         is_sparse: false,
+        is_elastic: false,
     }
 }
 

@@ -97,6 +97,7 @@ impl Workspace {
             copies: 1,
             role: Default::default(),
             occupancy: Default::default(),
+            is_elastic: false,
             name: name.into(),
             dtype,
             shape: shape.into(),

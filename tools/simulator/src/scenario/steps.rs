@@ -91,6 +91,7 @@ impl Scenario {
             old_rows_budget: random.one_of([1, 1, 200]),
             quick_read_rows: random.one_of([0, 4]),
             unspilled_bytes: random.one_of([0, 0, usize::MAX]),
+            least_packed_bytes: (0, 1),
             ..Thresholds::default()
         }
     }

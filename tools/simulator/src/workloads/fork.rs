@@ -62,6 +62,7 @@ async fn fork_once(caller: &Caller) -> Result<(), Error> {
             origin,
             role: Default::default(),
             occupancy: Default::default(),
+            is_elastic: false,
         };
         let variable = graph.declare(variable).expect("the variable is sound");
         reads.push(graph.add(Op::Read(variable), &[], Default::default()).expect("the read is sound").into());

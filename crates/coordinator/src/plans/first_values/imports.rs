@@ -436,7 +436,7 @@ impl Job {
         let (shares, link_order) = share_by_shard(linked.as_deref().unwrap_or_default(), &sharding);
         for Share { shard, parts, has_all } in shares {
             Probe::ForkLinkedParts.hit();
-            let rows = if has_all && !saved.is_some_and(|(_, it)| it.declaration.variable.is_sparse()) {
+            let rows = if has_all && !saved.is_some_and(|(_, it)| it.declaration.variable.grows()) {
                 sharding.range(shard)
             } else {
                 0..0
@@ -604,7 +604,8 @@ impl Job {
 /// The parts that can be a variable's first value as they are, in the order in which they are laid.
 fn parts_to_link<'a>(variable: &Variable, saved: &'a SavedVariable) -> Option<Vec<&'a Part>> {
     variable.import().filter(|it| {
-        it.is_fork && it.fit == Fit::Exact && saved.declaration.variable.ty() == variable.ty()
+        (it.is_fork && it.fit == Fit::Exact || variable.is_elastic)
+            && saved.declaration.variable.ty() == variable.ty()
     })?;
     let parts = saved.parts_for(saved.rows());
     (parts.iter().map(|part| part.bytes).sum::<u64>() <= MOST_LINKED_SIZES * saved.declaration.dense_bytes())

@@ -92,6 +92,7 @@ impl FirstValues {
         };
         // It names a node, which means nothing outside this step.
         variable.constraint.near = None;
+        variable.is_elastic = occupancy::is_elastic(cx, &variable);
         match &variable.init {
             Initializer::Value(value) if value.bytes().len() > LOGGED_BYTES => {
                 let parts =

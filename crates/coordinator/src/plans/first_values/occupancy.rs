@@ -1,24 +1,46 @@
-//! Finds what a new sparse variable will store, before any task holds it.
+//! Finds what a new sparse or elastic variable will store, before any task holds it.
 
-use stepwise_graph::{Import, ImportSource, Occupancy, Part, Role};
+use stepwise_graph::{Fit, Import, ImportSource, Initializer, Occupancy, Part, Role, Variable};
 use stepwise_ledger::catalog::Declaration;
 
 use super::sources::find_saved;
 use crate::context::Context;
 
-/// What a new variable will store, if it is sparse: as much as its parts, or as those of its source until it has been copied.
+/// Whether a new variable is to be elastic. One that is copied is so only if it can take an elastic source's parts as they are, since any
+/// other copy may write every row.
+pub(super) fn is_elastic(cx: &Context, variable: &Variable) -> bool {
+    cx.ledger.log_version() >= 13
+        && match &variable.init {
+            Initializer::Import(import) => match import.source {
+                ImportSource::Checkpoint { .. } => match find_saved(&cx.ledger, variable) {
+                    Ok(Some((_, saved))) => {
+                        let source = &saved.declaration.variable;
+                        source.is_elastic
+                            && source.ty() == variable.ty()
+                            && !matches!(import.fit, Fit::Moved { .. })
+                    }
+                    _ => variable.is_elastic,
+                },
+                _ => false,
+            },
+            Initializer::Value(value) => variable.is_elastic && value.shape().is_empty(),
+            _ => variable.is_elastic,
+        }
+}
+
+/// What a new variable will store, if it grows: as much as its parts, or as those of its source until it has been copied.
 pub(super) fn first_occupancy(
     cx: &Context,
     Declaration { variable, first_value, .. }: &Declaration,
 ) -> Occupancy {
     let of_part = |part: &Part| (part.span.clone(), part.bytes);
-    if let Some(parts) = first_value.as_ref().filter(|_| variable.is_sparse()) {
+    if let Some(parts) = first_value.as_ref().filter(|_| variable.grows()) {
         return parts.iter().map(of_part).collect();
     }
     if let Some(import @ Import { source: ImportSource::Checkpoint { .. }, .. }) = variable.import()
-        && (variable.role == Role::Unknown || variable.is_sparse())
+        && (variable.role == Role::Unknown || variable.grows())
         && let Ok(Some((_, saved))) = find_saved(&cx.ledger, variable)
-        && saved.declaration.variable.is_sparse()
+        && (saved.declaration.variable.is_sparse() || variable.is_elastic)
     {
         let source: Occupancy = saved.parts_for(saved.rows()).into_iter().map(of_part).collect();
         let (sharding, mut copied) = (variable.sharding(), Vec::new());

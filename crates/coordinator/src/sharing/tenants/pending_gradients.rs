@@ -20,7 +20,7 @@ use crate::wait::Wait;
 const MEASURED_WITHIN: Duration = Duration::from_secs(4);
 
 impl Context {
-    /// Takes in what a task has found its sparse shards to store.
+    /// Takes in what a task has found its sparse and elastic shards to store.
     pub fn note_occupancy(&mut self, id: WorkspaceId, task: TaskId, shards: &[(ShardId, u64)]) {
         let Some(state) = self.ledger.workspaces.get(&id).filter(|_| self.ledger.log_version() >= 12) else {
             return;
@@ -29,7 +29,7 @@ impl Context {
         for &(ShardId { variable, index }, bytes) in shards {
             if let Some(entry) = state.metadata.catalog.get(&variable)
                 && entry.homes.get(index as usize) == Some(&task)
-                && entry.declaration.variable.is_sparse()
+                && entry.declaration.variable.grows()
                 && entry.declaration.shard_bytes(index) != bytes
             {
                 changed.entry(variable).or_default().insert(index, bytes);

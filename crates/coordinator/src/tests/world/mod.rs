@@ -196,6 +196,7 @@ fn adding_to(name: &str, init: Tensor, rows: usize, copies: u32, constraint: Con
         copies,
         role: Default::default(),
         occupancy: Default::default(),
+        is_elastic: false,
         init,
         constraint,
         origin,

@@ -1,0 +1,128 @@
+"""A row that was never written takes no memory: in a large plain table, and in a table by key of any capacity."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import numpy as np
+import pytest
+import signals
+from waiting import eventually
+
+import stepwise as sw
+
+WIDTH = 16
+
+
+def resident_mib(cluster):
+    statuses = [Path(f"/proc/{it.pid}/status").read_text() for it in cluster.nodes("parameter")]
+    return sum(int(it.split("RssAnon:")[1].split()[0]) for it in statuses) >> 10
+
+
+def keys(index, count=256):
+    return (np.random.default_rng(index).zipf(1.1, count) % 10**6 * 7919) % 4_000_000
+
+
+class Model:
+    """Its results depend on no row's position, so any capacity that refuses no key gives the same."""
+
+    def __init__(self, session, capacity, shards=2, copies=1, init=0.5, delay=0):
+        g = sw.Graph(copies=copies)
+        self.table = sw.nn.KeyedEmbedding(g, "items", capacity, WIDTH, shards=shards, init=init)
+        given = g.input("keys", (None,), "int64")
+        loss = sw.replicate(lambda some: sw.square(self.table(some) - 1).sum(1), 2)(given).sum()
+        self.step = session.compile(loss, sw.optim.Adagrad(0.1).minimize(loss, delay=delay))
+
+    def train(self, first, end):
+        running = [self.step.submit({"keys": keys(index)}) for index in range(first, end)]
+        return [it.result().value for it in running]
+
+
+def serial(steps, **options):
+    with sw.serial() as session:
+        model = Model(session, 2**20, **options)
+        losses = model.train(0, steps)
+        assert model.table.counts(session).refused == 0
+        return losses
+
+
+def local(tasks=2, **options):
+    return sw.local(tasks, 2, machines=tasks + 1, **{"parameter_memory": "128MiB"} | options)
+
+
+@pytest.mark.parametrize("has_disk, delay", [(False, 0), (False, 2), (True, 0)])
+def test_billions_of_rows_are_trained_saved_restored_forked_and_resharded(tmp_path, has_disk, delay):
+    losses = serial(60, delay=delay)
+    with local(disk=tmp_path if has_disk else None) as cluster, cluster.session("first") as session:
+        model = Model(session, 2**31, delay=delay)
+        assert model.train(0, 20) == losses[:20]
+        early = session.save(keep="early")
+        assert model.train(20, 40) == losses[20:40]
+        assert session.save(full=True).bytes < 10 << 20 and resident_mib(cluster) < 100
+        session.restore(early)
+        assert model.train(20, 40) == losses[20:40]
+        with cluster.session("fork", fork=("first", "early")) as fork:
+            assert Model(fork, 2**31, delay=delay).train(20, 30) == losses[20:30]
+            fork.restore(fork.save(full=True))
+            assert Model(fork, 2**31, delay=delay).train(30, 40) == losses[30:40]
+        session.reshard("items", 3)
+        assert Model(session, 2**31, 3, delay=delay).train(40, 60) == losses[40:]
+
+
+def test_it_is_a_warm_start_and_outlasts_its_cluster(tmp_path):
+    losses = serial(40)
+    with local(data=tmp_path) as cluster, cluster.session("first") as session:
+        Model(session, 2**31).train(0, 20)
+        session.save()
+    for log in tmp_path.glob("master*"):
+        shutil.rmtree(log, ignore_errors=True)
+    with local(data=tmp_path) as cluster:
+        with cluster.session("second") as session:
+            warm = Model(session, 2**31, init=sw.init.from_checkpoint("first", rest=0.5))
+            assert warm.train(20, 40) == losses[20:]
+        with cluster.session("first") as session:
+            assert Model(session, 2**31).train(20, 40) == losses[20:]
+
+
+def test_with_two_copies_a_task_is_lost_and_a_machine_drained_with_no_step_lost():
+    losses = serial(60)
+    with local(3) as cluster, cluster.session() as session:
+        model = Model(session, 2**31, copies=2)
+        found = model.train(0, 20)
+        signals.send(cluster.nodes("parameter")[0].pid, signal.SIGKILL)
+        found += model.train(20, 40)
+        eventually(lambda: all(it for variable in session.variables() for it in variable.standbys))
+        assert cluster.drain(cluster.nodes("parameter")[1].machine)
+        assert found + model.train(40, 50) == losses[:50]
+        session.restore(session.save())
+        assert model.train(50, 60) == losses[50:]
+
+
+def test_a_table_that_outgrows_its_tasks_fails_only_the_steps_that_add_to_it():
+    with local(parameter_memory="32MiB") as cluster, cluster.session() as session:
+        model = Model(session, 2**31)
+        model.train(0, 2)
+        with pytest.raises(sw.StepFailed, match="outgrown.*--disk"):
+            for first in range(10**7, 10**7 + 10**6, 2000):
+                model.step.run({"keys": np.arange(first, first + 2000)})
+        assert model.table.counts(session).admitted > 100_000
+        model.train(0, 2)
+        session.save()
+
+
+def test_a_large_plain_table_takes_memory_once_it_is_written_or_used_whole():
+    def run(session, look):
+        g = sw.Graph()
+        table = g.variable("table", (4_000_000, WIDTH), init=sw.init.normal(seed=1), shards=2)
+        loss = sw.square(table[g.input("ids", (None,), "int64")]).sum()
+        step = session.compile(loss, sw.optim.Adagrad(0.1).minimize(loss))
+        found = [step.run({"ids": keys(index)}).value for index in range(20)]
+        look()
+        found.append(session.compile(sw.norm(table)).run().value)
+        found += [step.run({"ids": keys(index, 400_000) + index}).value for index in range(6)]
+        return found, session.read("table/adagrad", slice(0, 10**6)).tobytes()
+
+    with local(parameter_memory="512MiB") as cluster, cluster.session() as session, sw.serial() as reference:
+        seen = []
+        assert run(session, lambda: seen.append(resident_mib(cluster))) == run(reference, lambda: None)
+        assert seen[0] < 64 < 240 < resident_mib(cluster)
