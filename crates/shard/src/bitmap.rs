@@ -14,6 +14,8 @@ const MOST_SINGLY_MARKED_ROWS: usize = 4096;
 const MOST_UNLISTED_BITS: usize = 1 << 22;
 /// A list becomes words once it has one bit in this many, and so takes half as much as they do.
 const LISTED_SHARE: usize = 32;
+/// So many rows are sorted and merged into a list, since setting each would cost several misses in the cache.
+const LEAST_MERGED_ROWS: usize = 1 << 14;
 
 /// A set of a shard's rows, counted from its first. Narrow rows share a bit with their neighbours, and are set together.
 #[derive(Clone, Default)]
@@ -86,6 +88,12 @@ impl Bitmap {
     }
 
     pub(super) fn set_each(&mut self, rows: &[usize]) {
+        if self.list.is_some() && rows.len() >= LEAST_MERGED_ROWS {
+            let mut bits = Vec::from_iter(rows.iter().map(|row| (row >> self.shift) as u32));
+            bits.sort_unstable();
+            bits.dedup();
+            return self.include_list(&RoaringBitmap::from_sorted_iter(bits).expect("they ascend"));
+        }
         if self.list.is_none() {
             // Fetching them first lets the misses overlap.
             rows.iter().for_each(|row| prefetch_end(&self.words[..(row >> self.shift) / 64], 1));
@@ -148,7 +156,7 @@ impl Bitmap {
     fn include_list(&mut self, others: &RoaringBitmap) {
         match self.list_for(others.len() as usize) {
             Some((list, count)) => {
-                *list |= others;
+                *list = &*list | others;
                 *count = list.len() as usize;
             }
             None => others.iter().for_each(|bit| self.words[bit as usize / 64] |= 1 << (bit % 64)),
@@ -189,6 +197,11 @@ impl Bitmap {
 
     pub(super) fn was_set_whole(&self) -> bool {
         self.all
+    }
+
+    /// Whether rows are best set in very large lots.
+    pub(super) fn is_list(&self) -> bool {
+        self.list.is_some()
     }
 
     pub(super) fn word_count(&self) -> usize {
@@ -345,7 +358,7 @@ mod tests {
                     let mut bitmap = Bitmap::new(MANY, width);
                     assert!(bitmap.list.is_some());
                     has_words.then(|| bitmap.unlist());
-                    bitmap.set_each(rows);
+                    bitmap.set_each(&rows.repeat(if width % 2 == 0 { 1 } else { 400 }));
                     bitmap
                 });
                 let (mut both, mut bytes) = (one.clone(), Vec::new());

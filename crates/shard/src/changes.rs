@@ -12,6 +12,8 @@ use super::past::Overwritten;
 const SAVES_REMEMBERED: usize = 4;
 /// The most written rows that are only listed, so that several steps share the misses of one pass over a cold bitmap.
 const MOST_UNMARKED_ROWS: usize = 8192;
+/// The same where the marks are a list, since they are then merged into all of it.
+const MOST_UNLISTED_ROWS: usize = 1 << 17;
 
 /// Marks are never taken back, not even by an abort: saving a row too many is harmless.
 pub(super) struct Changes {
@@ -66,7 +68,9 @@ impl Changes {
 
     /// Notes the rows of a new write.
     pub(super) fn mark(&mut self, overwritten: &Overwritten) {
-        let room = MOST_UNMARKED_ROWS.min(self.inherited.word_count() / 2) - self.unmarked.len();
+        let is_list = self.stretches.back().is_some_and(|(_, rows)| rows.is_list());
+        let most = if is_list { MOST_UNLISTED_ROWS } else { MOST_UNMARKED_ROWS };
+        let room = most.min(self.inherited.word_count() / 2).saturating_sub(self.unmarked.len());
         match overwritten {
             Overwritten::Rows { rows, .. } if rows.len() <= room => self.unmarked.extend_from_slice(rows),
             _ => overwritten.mark(self.last_stretch()),

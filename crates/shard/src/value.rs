@@ -456,10 +456,10 @@ impl Value {
             Layer::OnDisk(view) => Layer::OnDisk(view.blank(offset, rows)?),
             Layer::InMemory(it) if it.can_unpack() => {
                 let room = Tensor::private(self.dtype(), &[&[rows], self.row_shape()].concat())?;
-                Layer::InMemory(Overlay::within(it.base.from_row(offset), room)?)
+                Layer::InMemory(Overlay::within(it.base.shifted(offset), room)?)
             }
             Layer::InMemory(it) => Layer::InMemory(Overlay::growing(
-                it.base.from_row(offset),
+                it.base.shifted(offset),
                 self.dtype(),
                 (rows, self.row_bytes()),
             )?),

@@ -43,7 +43,7 @@ impl Base {
     }
 
     /// The same, with its rows counted from this one.
-    pub fn from_row(&self, offset: isize) -> Self {
+    pub fn shifted(&self, offset: isize) -> Self {
         match self {
             Self::Drawn(first, dtype) => Self::Drawn(
                 FirstRows { start: first.start.wrapping_add_signed(offset), ..first.clone() },

@@ -4,13 +4,15 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
 use stepwise_tensor::prefetch_end;
 
 /// A page of an index is for this many consecutive rows.
 const PAGE_ROWS: usize = 1 << 16;
 /// A page becomes an array once it has one row in this many.
 const DENSE_SHARE: usize = 16;
+
+/// A page's hash table is at most this many hundredths full.
+const FULLEST_PERCENT: usize = 75;
 
 /// No entry is zero.
 #[derive(Default)]
@@ -23,20 +25,38 @@ pub(super) struct Index {
 }
 
 enum Page {
-    Sparse(FxHashMap<u16, u32>),
+    /// A hash table with linear probing, and how many entries it has. Unlike a library's, it says where to prefetch.
+    Sparse(Box<[(u16, u32)]>, u32),
     Dense(Box<[u32]>),
 }
 
 impl Default for Page {
     fn default() -> Self {
-        Self::Sparse(FxHashMap::default())
+        Self::Sparse(Box::default(), 0)
     }
+}
+
+/// Where the search for a row begins, in a table of this length.
+#[inline]
+fn home(row: u16, length: usize) -> usize {
+    let mixed = u32::from(row).wrapping_mul(0x9e37_79b1);
+    ((u64::from((mixed ^ mixed >> 15).wrapping_mul(0x85eb_ca6b)) * length as u64) >> 32) as usize
+}
+
+/// Where a row is, or would go. The table has some room.
+#[inline]
+fn find(table: &[(u16, u32)], row: u16) -> usize {
+    let mut at = home(row, table.len());
+    while table[at].1 != 0 && table[at].0 != row {
+        at = if at + 1 < table.len() { at + 1 } else { 0 };
+    }
+    at
 }
 
 impl Page {
     fn bytes(&self) -> usize {
         match self {
-            Self::Sparse(map) => map.capacity() * 8 / 7 * (size_of::<(u16, u32)>() + 1),
+            Self::Sparse(table, _) => size_of_val(&table[..]),
             Self::Dense(all) => size_of_val(&all[..]),
         }
     }
@@ -44,11 +64,38 @@ impl Page {
     /// In order.
     fn entries(&self) -> Vec<(u16, u32)> {
         let mut entries: Vec<_> = match self {
-            Self::Sparse(map) => map.iter().map(|(&row, &entry)| (row, entry)).collect(),
+            Self::Sparse(table, _) => table.iter().copied().filter(|it| it.1 != 0).collect(),
             Self::Dense(all) => (0..=u16::MAX).zip(all.iter().copied()).filter(|it| it.1 != 0).collect(),
         };
         entries.sort_unstable();
         entries
+    }
+
+    /// Gives the old entry. It must have room.
+    #[inline]
+    fn replace(&mut self, row: u16, entry: u32) -> u32 {
+        match self {
+            Self::Dense(all) => std::mem::replace(&mut all[usize::from(row)], entry),
+            Self::Sparse(table, count) => {
+                let (_, old) = std::mem::replace(&mut table[find(table, row)], (row, entry));
+                *count += u32::from(old == 0);
+                old
+            }
+        }
+    }
+
+    /// The same entries with more room, if it has none for another.
+    #[inline]
+    fn grown(&self) -> Option<Self> {
+        let &Self::Sparse(ref table, count) = self else { return None };
+        (count as usize * 100 >= table.len() * FULLEST_PERCENT).then(|| {
+            let mut grown = match count as usize >= PAGE_ROWS / DENSE_SHARE {
+                true => Self::Dense(vec![0; PAGE_ROWS].into()),
+                false => Self::Sparse(vec![(0, 0); (2 * table.len()).max(4)].into(), 0),
+            };
+            table.iter().filter(|it| it.1 != 0).for_each(|&(row, entry)| _ = grown.replace(row, entry));
+            grown
+        })
     }
 }
 
@@ -63,15 +110,17 @@ impl Index {
     pub fn get(&self, row: usize) -> u32 {
         match self.page(row) {
             Some(Page::Dense(all)) => all[row % PAGE_ROWS],
-            Some(Page::Sparse(map)) => map.get(&(row as u16)).copied().unwrap_or(0),
-            None => 0,
+            Some(Page::Sparse(table, 1..)) => table[find(table, row as u16)].1,
+            _ => 0,
         }
     }
 
     #[inline]
-    pub fn prefetch(&self, row: usize) {
-        if let Some(Page::Dense(all)) = self.page(row) {
-            prefetch_end(&all[..row % PAGE_ROWS], 1);
+    fn prefetch(&self, row: usize) {
+        match self.page(row) {
+            Some(Page::Dense(all)) => prefetch_end(&all[..row % PAGE_ROWS], 1),
+            Some(Page::Sparse(table, _)) => prefetch_end(&table[..home(row as u16, table.len())], 1),
+            None => {}
         }
     }
 
@@ -93,21 +142,11 @@ impl Index {
             self.add_pages_to(row / PAGE_ROWS);
         }
         let page = &mut self.pages[row / PAGE_ROWS - self.first_page];
-        let before = page.bytes();
-        let old = match page {
-            Page::Dense(all) => std::mem::replace(&mut all[row % PAGE_ROWS], entry),
-            Page::Sparse(map) => {
-                let old = map.insert(row as u16, entry).unwrap_or(0);
-                if map.len() > PAGE_ROWS / DENSE_SHARE {
-                    let mut all = vec![0; PAGE_ROWS];
-                    map.iter().for_each(|(&row, &entry)| all[usize::from(row)] = entry);
-                    *page = Page::Dense(all.into());
-                }
-                self.page_bytes = self.page_bytes + page.bytes() - before;
-                old
-            }
-        };
-        self.len += usize::from(old == 0);
+        if let Some(grown) = page.grown() {
+            self.page_bytes += grown.bytes() - page.bytes();
+            *page = grown;
+        }
+        self.len += usize::from(page.replace(row as u16, entry) == 0);
     }
 
     #[cold]

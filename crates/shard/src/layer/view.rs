@@ -101,7 +101,7 @@ impl View {
             &[self.ids.start..ids.start, ids.clone()],
         );
         self.ids.end = ids.start;
-        Self { base: self.base.from_row(row as isize), cache: self.cache.clone(), ids, ..*self }
+        Self { base: self.base.shifted(row as isize), cache: self.cache.clone(), ids, ..*self }
     }
 
     /// Takes the rows of the one that follows it, if they are in the same column.
@@ -110,7 +110,7 @@ impl View {
             && (self.column, self.ids.end) == (next.column, next.ids.start);
         if is_next {
             if matches!(self.base, Base::None) {
-                self.base = next.base.from_row(-(self.ids.len() as isize));
+                self.base = next.base.shifted(-(self.ids.len() as isize));
             }
             let (old, joined) = ([self.ids.clone(), std::mem::take(&mut next.ids)], self.ids.start);
             self.ids = joined..old[1].end;
@@ -123,7 +123,7 @@ impl View {
     pub fn blank(&self, offset: isize, rows: usize) -> Result<Self> {
         let (volume, origin, width) = self.cache().describe(self.column);
         let origin = Origin { first_row: self.ids.start.wrapping_add_signed(offset), ..origin };
-        Self::new(&volume, origin, self.base.from_row(offset), self.dtype, (rows, width))
+        Self::new(&volume, origin, self.base.shifted(offset), self.dtype, (rows, width))
     }
 }
 
