@@ -102,7 +102,7 @@ def test_a_table_that_outgrows_its_tasks_fails_only_the_steps_that_add_to_it():
     with local(parameter_memory="32MiB") as cluster, cluster.session() as session:
         model = Model(session, 2**31)
         model.train(0, 2)
-        with pytest.raises(sw.StepFailed, match="outgrown.*--disk"):
+        with pytest.raises(sw.StepFailed, match=r"outgrown.*--disk"):
             for first in range(10**7, 10**7 + 10**6, 2000):
                 model.step.run({"keys": np.arange(first, first + 2000)})
         assert model.table.counts(session).admitted > 100_000
