@@ -1,4 +1,4 @@
-"""A row that was never written takes no memory: in a large plain table, and in a table by key of any capacity."""
+"""A row that was never written takes no memory, in a large plain table or a table by key of any capacity."""
 
 import shutil
 import signal
