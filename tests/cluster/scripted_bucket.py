@@ -26,6 +26,8 @@ class ScriptedBucket(ThreadingHTTPServer):
     """`script(request)` gives the status, the body and the headers of each answer, as `perform` does."""
 
     request_queue_size = 512
+    page = None
+    """The most keys in one answer to a listing."""
 
     def __init__(self):
         super().__init__(("127.0.0.1", 0), _Handler)
@@ -49,7 +51,7 @@ class ScriptedBucket(ThreadingHTTPServer):
         with self._lock:
             held = self.objects.get(key)
             if method == "LIST":
-                return 200, _listing(self.under(key), key, query.get("delimiter")), {}
+                return 200, _listing(self.under(key), key, query, self.page), {}
             if held is None and (method in ("GET", "HEAD") or headers["If-Match"]):
                 return 404, b"", {}
             if held is not None and (
@@ -104,11 +106,15 @@ def _tag(body):
     return f'"{hashlib.md5(body).hexdigest()}"'
 
 
-def _listing(objects, prefix, delimiter):
+def _listing(objects, prefix, query, page):
+    delimiter, after = query.get("delimiter"), query.get("continuation-token") or query.get("start-after", "")
     folders = {key: prefix + key[len(prefix) :].split("/")[0] for key in objects}
     folders = {key: folder for key, folder in folders.items() if delimiter and folder != key}
     time = "<LastModified>2026-01-01T00:00:00Z</LastModified>"
-    files = sorted(objects.keys() - folders.keys())
-    entries = [f"<Contents><Key>{it}</Key><Size>{len(objects[it])}</Size>{time}</Contents>" for it in files]
+    files = sorted(it for it in objects.keys() - folders.keys() if it > after)
+    facts = {it: f"<Size>{len(objects[it])}</Size><ETag>{_tag(objects[it])}</ETag>" for it in files[:page]}
+    entries = [f"<Contents><Key>{it}</Key>{facts[it]}{time}</Contents>" for it in facts]
+    if len(facts) < len(files):
+        entries.append(f"<NextContinuationToken>{max(facts)}</NextContinuationToken>")
     entries += [f"<CommonPrefixes><Prefix>{it}/</Prefix></CommonPrefixes>" for it in {*folders.values()}]
     return f"<ListBucketResult>{''.join(entries)}</ListBucketResult>".encode()

@@ -1,4 +1,4 @@
-"""Generated runs of nights with `only_new`, in which the weights count how often each row was trained on.
+"""Generated runs of nights with `only_new` or `follow`. The weights count each row's trainings.
 
 Every count must be one. A night may raise only if files were merged, copied or bad, and then the guide's
 remedy must work.
@@ -8,6 +8,7 @@ import contextlib
 import itertools
 import random
 import shutil
+import warnings
 
 import numpy as np
 import pyarrow as pa
@@ -15,6 +16,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import stepwise as sw
+from stepwise.data import landings
 
 MOST_ROWS, NIGHTS = 8000, 12
 
@@ -24,7 +26,7 @@ class History:
         self.random, self.folder, self.names = random.Random(seed), folder, map(str, itertools.count())
         self.open = lambda **how: stack.enter_context(opener(f"history-{seed}-{next(self.names)}", **how))
         self.session, self.init, self.saves, self.rows = self.open(), None, [], 0
-        self.unfinished = set()
+        self.unfinished, self.options = set(), {"only_new": True}
         self.add_file()
         self.add_file()
 
@@ -42,7 +44,7 @@ class History:
 
     def model(self):
         g = sw.Graph(init=self.init)
-        data = sw.data.parquet(g, "logs", self.folder, {"id": "int64"}, 16, seed=1, window=16, only_new=True)
+        data = sw.data.parquet(g, "logs", self.folder, {"id": "int64"}, 16, seed=1, window=16, **self.options)
         ids = sw.replicate(data.batch, 2)()["id"]
         return self.session.compile(updates=g.variable("seen", MOST_ROWS, "int64").scatter_add(ids, 1)), data
 
@@ -121,8 +123,12 @@ class History:
         else:
             self.model()
 
+    def own_events(self):
+        return []
+
     def run(self):
         events = [self.move_file, self.merge_files, self.copy_file, self.bad_file]
+        events += self.own_events()
         events += [self.restore, self.fork, self.warm_start, self.warm_start] * 2
         self.train()
         self.save()
@@ -139,6 +145,85 @@ class History:
             self.save()
             self.unfinished.update([self.saves[-1][1].id] if steps else [])
         self.train()
+
+
+class Following(History):
+    """It may begin as a nightly job. Files also land, and the workspace rolls back, while its loops run."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        if self.random.random() < 0.3:
+            self.train()
+        self.options = {"follow": True, "idle_seconds": 0}
+
+    def own_events(self):
+        return [self.land_during_a_loop, self.land_during_a_loop, self.half_written_file]
+
+    def save(self):
+        # Until a loop has begun, a warm start beside an older record has no one record to hand on.
+        held = {it.name for it in self.session.variables()}
+        if self.init is not None and "logs/position" in held and self.session.read("logs/position"):
+            sw.fit(*self.model(), steps=0)
+        super().save()
+
+    def land_during_a_loop(self):
+        step, data = self.model()
+        sw.fit(step, data, steps=1)
+        self.add_file()
+        start, left = self.session.save(keep=f"save-{next(self.names)}"), self.random.randrange(1, 5)
+
+        def disturb(*_):
+            nonlocal left
+            if left and self.random.random() < 0.5:
+                left -= 1
+                self.add_file() if self.random.random() < 0.7 else self.session.restore(start)
+
+        sw.fit(step, data, self.random.choice([1, 16]), on_result=disturb)
+
+    def half_written_file(self):
+        before = set(self.files())
+        self.add_file()
+        (path,) = set(self.files()) - before
+        path.write_bytes((whole := path.read_bytes())[: self.random.randrange(len(whole))])
+        self.add_file()
+        with pytest.warns(RuntimeWarning, match=path.name):
+            sw.fit(*self.model())
+        path.write_bytes(whole)
+
+    def bad_file(self):
+        """It needs no checkpoint: the file is deleted, or is half read and is given up first."""
+        self.train()
+        self.add_file()
+        # One with the bytes of an earlier one would be that file, moved.
+        pq.write_table(
+            pa.table({"id": [MOST_ROWS - 1] * 40 + [None], "n": [self.rows] * 41}), bad := self.new_path()
+        )
+        with pytest.raises(sw.StepFailed, match=bad.name):
+            self.train()
+        self.model()[1].resume(self.session, already_read=f"*/{bad.name}")
+        self.train()
+        bad.unlink()
+        with warnings.catch_warnings(action="error"):
+            self.model()[1].resume(self.session)
+        self.saves.clear()
+        self.save()
+
+
+@pytest.fixture(autouse=True)
+def short_grace(monkeypatch):
+    monkeypatch.setattr(landings, "GRACE_SECONDS", 0.1)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_followed_folder_has_each_row_trained_on_once(tmp_path, seed):
+    with contextlib.ExitStack() as stack:
+        Following(seed, tmp_path, sw.serial, stack).run()
+
+
+@pytest.mark.parametrize("seed", range(30, 33))
+def test_and_so_it_has_on_a_cluster(tmp_path, seed):
+    with sw.local(1, 2, read_roots=tmp_path) as cluster, contextlib.ExitStack() as stack:
+        Following(seed, tmp_path, cluster.session, stack).run()
 
 
 @pytest.mark.parametrize("seed", range(60))

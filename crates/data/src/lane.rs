@@ -3,15 +3,17 @@
 //! A fault takes the steps in flight back, and often brings a new plan, whose lanes are *twins* of the old one's. So a lane takes a
 //! window from a twin if it can. Those that it has let go, or all if its plan has gone, stay as *spares* while memory is plentiful.
 //!
+//! Each segment of a followed dataset has lanes of its own. One in its last window has the next segment's fetch its first.
+//!
 //! Windows and batches are charged to the account of the thread that asks, which stands for one user.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault};
+use std::hash::{BuildHasher, BuildHasherDefault, Hash};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use stepwise_graph::ops::{BatchAddress, Dataset, Outputs};
+use stepwise_graph::ops::{BatchAddress, Dataset, Files, Outputs, Segment};
 use stepwise_tensor::account::{self, Account, charging};
 use stepwise_tensor::cancel::CancelToken;
 use twox_hash::XxHash3_64;
@@ -28,6 +30,10 @@ const MOST_LOADS: usize = 32;
 const MOST_LOADS_IN_SILENCE: usize = 1024;
 /// How long a window of data that has been let go is kept, in case a fault makes a step want it again.
 const SPARE_FOR: Duration = Duration::from_secs(10);
+/// A replica keeps the windows of so many segments beside the two that it is reading, since each step in flight may have had one.
+const SPARE_SEGMENTS: usize = 16;
+/// The most int64 words in the list of a segment's files.
+const MOST_SEGMENT_WORDS: usize = 8192;
 
 /// Called, from another thread, whenever a window has been loaded or has failed to be, and when a load falls silent.
 pub type Waker = Arc<dyn Fn() + Send + Sync>;
@@ -69,14 +75,31 @@ fn room_beside(loads: &[Loading]) -> usize {
     (MOST_LOADS + 2 * silent).min(MOST_LOADS_IN_SILENCE).saturating_sub(loads.len())
 }
 
+/// The address of a dataset, which a `Weak` keeps from being used again; a lane; and the first position of its segment, or 0.
+type LaneId = (usize, u32, u64);
+
+/// The windows that a lane is to hold.
+struct Wanted {
+    needed: Vec<WindowId>,
+    ahead: Option<WindowId>,
+}
+
+impl Wanted {
+    fn all(&self) -> impl Iterator<Item = WindowId> {
+        self.needed.iter().copied().chain(self.ahead)
+    }
+}
+
 /// One lane of one dataset.
 struct Lane {
     /// Weak, so that a lane ends with the last graph or plan that reads it.
     dataset: Weak<Dataset>,
-    /// The bits that chose its files, and the dataset of only those.
-    part: Option<(Vec<i64>, Arc<Dataset>)>,
+    /// A hash of what chose its files.
+    choice: u64,
+    /// The dataset of those, unless they are all its own.
+    part: Option<Arc<Dataset>>,
     account: Option<Arc<dyn Account>>,
-    /// A hash of its dataset, its number and those bits. With its account, that tells its twins.
+    /// A hash of its dataset, its number and that choice. With its account, that tells its twins.
     contents: u64,
     order: Order,
     windows: BTreeMap<WindowId, Held>,
@@ -124,8 +147,7 @@ impl Drop for Interest {
 /// Every lane that one process reads.
 #[derive(Default)]
 pub struct Lanes {
-    /// By the address of the dataset, which a `Weak` keeps from being used again.
-    lanes: BTreeMap<(usize, u32), Lane>,
+    lanes: BTreeMap<LaneId, Lane>,
     /// The loads that may still be running, by the address of their account.
     loads: BTreeMap<Option<usize>, Vec<Loading>>,
 }
@@ -138,36 +160,32 @@ impl Lanes {
     pub fn batch(
         &mut self,
         dataset: &Arc<Dataset>,
-        BatchAddress { position, lane, chosen }: BatchAddress,
+        BatchAddress { position, lane, files, next }: BatchAddress,
         asker: u64,
         roots: &Arc<Roots>,
         waker: &Waker,
     ) -> std::result::Result<Result<Outputs>, Loading> {
-        let key = (Arc::as_ptr(dataset).addr(), lane);
-        if self.lanes.get(&key).is_none_or(|it| it.part.as_ref().map(|(bits, _)| &bits[..]) != chosen) {
-            let mut lane = match Lane::new(dataset, lane, chosen) {
-                Ok(lane) => lane,
-                Err(error) => return Ok(Err(error)),
-            };
-            let footers = self.twins_of(&lane).next().map(|twin| twin.footers.clone());
-            lane.footers = footers.unwrap_or_default();
-            self.lanes.insert(key, lane);
-        }
-        let batch = self.lanes[&key].order.batch(position);
+        let key = match self.open(dataset, lane, files) {
+            Ok(key) => key,
+            Err(error) => return Ok(Err(error)),
+        };
+        let order = &self.lanes[&key].order;
+        let batch = order.batch(position);
         let needed = Vec::from_iter(batch.iter().map(|(id, _)| *id));
-        self.take_spares(key, &needed);
-        let lane = self.lanes.get_mut(&key).expect("it has just been made");
-        let part = lane.part.as_ref().map(|(_, part)| part.clone());
-        let dataset = part.as_ref().unwrap_or(dataset);
-        let loads = self.loads.entry(lane.user()).or_default();
-        loads.retain(Loading::is_running);
-        let mut room = room_beside(loads);
-        lane.hold(&needed, asker, |lane, id, token| {
-            room = room.checked_sub(1)?;
-            let loading = load(roots, dataset, lane, id, token, waker);
-            loads.push(loading.clone());
-            Some(loading)
-        });
+        let ahead = needed.last().and_then(|&last| order.after(last));
+        self.fetch(key, dataset, &Wanted { needed, ahead }, asker, roots, waker);
+        if let Files::Segment(_) = files {
+            // If the next is malformed, its own first step says so.
+            let next = next.filter(|_| ahead.is_none());
+            let next = next.and_then(|next| self.open(dataset, lane, Files::Segment(next)).ok());
+            if let Some(next) = next {
+                let wanted = Wanted { needed: Vec::new(), ahead: self.lanes[&next].order.start() };
+                self.fetch(next, dataset, &wanted, asker, roots, waker);
+            }
+            self.leave_segments(key, next);
+        }
+        let lane = &self.lanes[&key];
+        let loads = self.loads.get(&lane.user()).map_or(&[][..], Vec::as_slice);
         let mut parts = Vec::new();
         for (id, places) in batch {
             let Some(held) = lane.windows.get(&id) else {
@@ -192,11 +210,65 @@ impl Lanes {
         self.lanes.values().filter(|other| (other.contents, other.user()) == (lane.contents, lane.user()))
     }
 
-    /// Gives a lane whichever of these windows and the next it lacks, if it or a twin has them, and makes spares of its others.
-    fn take_spares(&mut self, key: (usize, u32), needed: &[WindowId]) {
-        let lane = &self.lanes[&key];
-        let Some(next) = needed.last().map(|&last| lane.order.after(last)) else { return };
-        let wanted = || needed.iter().copied().chain([next]);
+    /// Makes the lane for these files, unless it is there.
+    fn open(&mut self, dataset: &Arc<Dataset>, lane: u32, files: Files) -> Result<LaneId> {
+        let first = if let Files::Segment(segment) = files { segment.first } else { 0 };
+        let key = (Arc::as_ptr(dataset).addr(), lane, first);
+        if self.lanes.get(&key).is_none_or(|it| it.choice != hash_of(files)) {
+            let mut lane = Lane::new(dataset, lane, files)?;
+            let footers = self.twins_of(&lane).next().map(|twin| twin.footers.clone());
+            lane.footers = footers.unwrap_or_default();
+            self.lanes.insert(key, lane);
+        }
+        Ok(key)
+    }
+
+    /// Has a lane hold these windows, as far as its user has room for more loads.
+    fn fetch(
+        &mut self,
+        key: LaneId,
+        dataset: &Arc<Dataset>,
+        wanted: &Wanted,
+        asker: u64,
+        roots: &Arc<Roots>,
+        waker: &Waker,
+    ) {
+        if wanted.all().next().is_none() {
+            return;
+        }
+        self.take_spares(key, wanted);
+        let lane = self.lanes.get_mut(&key).expect("it has just been opened");
+        let loads = self.loads.entry(lane.user()).or_default();
+        loads.retain(Loading::is_running);
+        let mut room = room_beside(loads);
+        lane.hold(wanted, asker, |lane, id, token| {
+            room = room.checked_sub(1)?;
+            let loading = load(roots, lane.part.as_ref().unwrap_or(dataset), lane, id, token, waker);
+            loads.push(loading.clone());
+            Some(loading)
+        });
+    }
+
+    /// Makes spares of the windows of a replica's segments, but for the one that it is in and the one that it is fetching.
+    fn leave_segments(&mut self, key: LaneId, next: Option<LaneId>) {
+        let (all, mut spared, mut has_left) = ((key.0, key.1, 0)..=(key.0, key.1, u64::MAX), 0, false);
+        let is_other = |other: &LaneId| *other != key && Some(*other) != next;
+        for (_, lane) in self.lanes.range_mut(all.clone()).rev().filter(|(other, _)| is_other(other)) {
+            has_left |= lane.leave();
+            spared += 1;
+            if spared > SPARE_SEGMENTS {
+                lane.spares.clear();
+            }
+        }
+        if has_left {
+            self.shed_spares();
+        }
+        self.lanes.extract_if(all, |other, lane| is_other(other) && lane.spares.is_empty()).for_each(drop);
+    }
+
+    /// Gives a lane whichever of these windows it lacks, if it or a twin has them, and makes spares of its others.
+    fn take_spares(&mut self, key: LaneId, wanted: &Wanted) {
+        let (lane, wanted) = (&self.lanes[&key], || wanted.all());
         if lane.windows.keys().copied().eq(wanted()) {
             return;
         }
@@ -236,9 +308,8 @@ impl Lanes {
                 lane.windows.retain(|_, held| !matches!(held.loading.outcome(), Some(Ok(_))));
                 lane.footers.clear();
             }
-            if lane.dataset.strong_count() == 0 && !lane.windows.is_empty() {
-                lane.spares.append(&mut lane.windows);
-                lane.spared_at = Instant::now();
+            if lane.dataset.strong_count() == 0 {
+                lane.leave();
             }
         }
         self.shed_spares();
@@ -251,15 +322,19 @@ impl Lanes {
 }
 
 impl Lane {
-    fn new(dataset: &Arc<Dataset>, lane: u32, chosen: Option<&[i64]>) -> Result<Self> {
-        let part =
-            chosen.map(|bits| dataset.only(bits).map(|part| (bits.to_vec(), Arc::new(part)))).transpose()?;
+    fn new(dataset: &Arc<Dataset>, lane: u32, files: Files) -> Result<Self> {
+        let (part, first) = match files {
+            Files::All => (None, None),
+            Files::Chosen(bits) => (Some(dataset.only(bits)?), None),
+            Files::Segment(segment) => (Some(dataset_of(segment, dataset)?), Some(segment.first)),
+        };
         Ok(Self {
             dataset: Arc::downgrade(dataset),
             account: account::current(),
-            order: Order::new(part.as_ref().map_or(dataset, |(_, part)| part), lane),
-            part,
-            contents: BuildHasherDefault::<XxHash3_64>::default().hash_one((dataset, lane, chosen)),
+            order: Order::new(part.as_ref().unwrap_or(dataset), lane, first),
+            choice: hash_of(files),
+            part: part.map(Arc::new),
+            contents: hash_of((dataset, lane, files)),
             windows: BTreeMap::new(),
             spares: BTreeMap::new(),
             spared_at: Instant::now(),
@@ -272,20 +347,29 @@ impl Lane {
         self.account.as_ref().map(|it| Arc::as_ptr(it).addr())
     }
 
-    /// Starts loading whichever of these windows and the one after it lacks, as far as `load` agrees to.
+    /// Makes spares of its windows, and says whether it had any.
+    fn leave(&mut self) -> bool {
+        let had_any = !self.windows.is_empty();
+        if had_any {
+            self.spares.append(&mut self.windows);
+            self.spared_at = Instant::now();
+        }
+        had_any
+    }
+
+    /// Starts loading whichever of these windows it lacks, as far as `load` agrees to.
     fn hold(
         &mut self,
-        needed: &[WindowId],
+        wanted: &Wanted,
         asker: u64,
         mut load: impl FnMut(&Self, WindowId, CancelToken) -> Option<Loading>,
     ) {
-        let Some(next) = needed.last().map(|&last| self.order.after(last)) else { return };
         self.windows.retain(|id, held| match held.loading.outcome() {
-            Some(Err(error)) if *id != next => held.fails(asker, error),
+            Some(Err(error)) if Some(*id) != wanted.ahead => held.fails(asker, error),
             _ => true,
         });
-        for &id in needed.iter().chain([&next]) {
-            let asker = (id != next).then_some(asker);
+        for id in wanted.all() {
+            let asker = (Some(id) != wanted.ahead).then_some(asker);
             if let Some(held) = self.windows.get_mut(&id) {
                 held.awaited_by = asker;
                 continue;
@@ -296,6 +380,24 @@ impl Lane {
                 self.windows.insert(id, Held { loading, interest, loaded_for: asker, awaited_by: asker });
             }
         }
+    }
+}
+
+fn hash_of(value: impl Hash) -> u64 {
+    BuildHasherDefault::<XxHash3_64>::default().hash_one(value)
+}
+
+/// A followed dataset, with one segment's files. Those are a client's word.
+fn dataset_of(segment: Segment, followed: &Dataset) -> Result<Dataset> {
+    let malformed = |why: &str| DataError::file(&followed.folder, format!("its queue is malformed: {why}"));
+    if segment.files.len() > MOST_SEGMENT_WORDS {
+        return Err(malformed("a segment has too many files"));
+    }
+    let text = Vec::from_iter(segment.files.iter().flat_map(|word| word.to_le_bytes()));
+    let part = followed.with(serde_json::from_slice(&text).map_err(|why| malformed(&why.to_string()))?)?;
+    match segment.end.saturating_sub(segment.first) <= part.batches() {
+        true => Ok(part),
+        false => Err(malformed("a segment has too few rows for its batches")),
     }
 }
 

@@ -3,6 +3,7 @@
 //! `order` says which rows a batch holds. [`Lanes`] keep the windows that hold the next few batches, and have
 //! each decoded on a thread of its own, so asking for a batch never waits. A window is read in `pieces`, whose bytes are fetched
 //! `ahead` if they are in a bucket. [`Roots`] say what may be read.
+//! A [`Watch`] tells a client what has landed in a folder.
 //! A [`TensorRead`] fetches rows of a safetensors file under the same roots, for a warm start.
 
 mod ahead;
@@ -28,6 +29,7 @@ mod survey;
 mod tensor_file;
 mod thrift;
 mod value;
+mod watch;
 mod watchdog;
 mod window;
 
@@ -35,6 +37,7 @@ pub use error::{DataError, Result};
 pub use lane::{Lanes, Loading, Waker};
 pub use roots::Roots;
 pub use samples::{Sample, find_copy, witnesses};
-pub use survey::{Surveyed, list, survey};
+pub use survey::{Landed, Surveyed, list, survey, survey_each};
 pub use tensor_file::{HeaderCache, HeaderRoom, TensorRead, TensorRows};
 pub use value::{hash_of, key_of};
+pub use watch::{Change, Watch};

@@ -31,7 +31,7 @@ const REQUEST_BYTES: usize = 4 << 20;
 /// How many requests for data one reader has on their way to a bucket at once.
 const REQUESTS_AT_ONCE: usize = 64;
 /// Folders within folders, which only a cycle of links would exceed.
-const DEEPEST: usize = 16;
+pub(crate) const DEEPEST: usize = 16;
 
 pub(crate) struct Object {
     /// Its path or its URL, without credentials.
@@ -84,7 +84,7 @@ impl OwnRuntime {
 }
 
 /// Runs requests to a bucket to their end.
-fn wait<T>(requests: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+pub(crate) fn wait<T>(requests: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     let runtime = OwnRuntime::get().runtime.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
     blocking(|| runtime.block_on(requests))
 }
@@ -111,7 +111,7 @@ fn classify(error: object_store::Error) -> io::Error {
 }
 
 /// Gathers an answer for as long as more of it keeps coming.
-async fn gather<T>(
+pub(crate) async fn gather<T>(
     mut answer: BoxStream<'_, object_store::Result<T>>,
     mut take: impl FnMut(T),
 ) -> io::Result<()> {
@@ -135,7 +135,7 @@ pub(crate) fn fetch_all(wanted: &mut [(&Object, u64, Vec<u8>)]) -> crate::Result
     wait(async { Ok(all.await) }).map_err(|error| blame(&first.place, error))?
 }
 
-fn blame(place: &str, error: io::Error) -> DataError {
+pub(crate) fn blame(place: &str, error: io::Error) -> DataError {
     match error.kind() {
         io::ErrorKind::TimedOut => DataError::unreachable(place, error),
         _ => DataError::file(place, error),
@@ -162,7 +162,7 @@ impl Object {
             let found = bucket.ask(|| async { bucket.client()?.head(&name).await.map_err(classify) }).await;
             let object_store::ObjectMeta { size, e_tag: tag, .. } = found.map_err(|it| blame(place, it))?;
             note_headway();
-            let stamp = XxHash3_64::oneshot(tag.as_deref().unwrap_or_default().as_bytes());
+            let stamp = stamp_of_tag(tag.as_deref());
             let identity = tag.as_ref().map(|tag| XxHash3_64::oneshot_with_seed(size, tag.as_bytes()));
             Ok((place.to_owned(), Backend::Bucket { bucket, name, tag }, (size, stamp), identity))
         };
@@ -262,9 +262,25 @@ impl Drop for Object {
     }
 }
 
-fn size_and_stamp(metadata: &fs::Metadata) -> (u64, u64) {
+pub(crate) fn size_and_stamp(metadata: &fs::Metadata) -> (u64, u64) {
     let seconds = metadata.mtime() as u64;
     (metadata.len(), seconds.wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec() as u64))
+}
+
+pub(crate) fn stamp_of_tag(tag: Option<&str>) -> u64 {
+    XxHash3_64::oneshot(tag.unwrap_or_default().as_bytes())
+}
+
+/// An object's name under a prefix. An empty object stands for a folder, so its name ends in `/`.
+pub(crate) fn name_under(prefix: &Path, object: &object_store::ObjectMeta) -> Option<String> {
+    let parts = Vec::from_iter(object.location.prefix_match(prefix)?);
+    let name = Vec::from_iter(parts.iter().map(AsRef::as_ref)).join("/");
+    Some(if object.size > 0 { name } else { name + "/" })
+}
+
+/// Whether a folder's name says that it holds no data, as `_temporary` does.
+pub(crate) fn is_hidden(folder: &str) -> bool {
+    folder.starts_with('.') || folder.starts_with('_') && !folder.contains('=')
 }
 
 /// The names of the objects under a prefix, from there, up to `most` of them.
@@ -273,13 +289,7 @@ pub(crate) fn list_bucket(bucket: &Bucket, prefix: &Path, most: usize) -> io::Re
         let (objects, mut found) = (bucket.client()?.list(Some(prefix)).take(most).boxed(), Vec::new());
         gather(objects, |object| found.push(object)).await.map(|()| found)
     }))?;
-    let name = |object: &object_store::ObjectMeta| {
-        let parts = Vec::from_iter(object.location.prefix_match(prefix)?);
-        let name = Vec::from_iter(parts.iter().map(AsRef::as_ref)).join("/");
-        // An empty object stands for a folder.
-        Some(if object.size > 0 { name } else { name + "/" })
-    };
-    Ok(found.iter().filter_map(name).collect())
+    Ok(found.iter().filter_map(|object| name_under(prefix, object)).collect())
 }
 
 /// The paths of the files under a folder, from there, up to about `most` of them. A folder whose name says that it holds no data,
@@ -294,7 +304,7 @@ pub(crate) fn list_folder(root: &str, most: usize) -> io::Result<Vec<String>> {
             let name = format!("{folder}{own}");
             if !blocking(|| entry.path().is_dir()) {
                 names.push(name);
-            } else if own.starts_with('.') || own.starts_with('_') && !own.contains('=') {
+            } else if is_hidden(&own) {
                 names.push(name + "/");
             } else if name.matches('/').count() < DEEPEST {
                 folders.push(name + "/");

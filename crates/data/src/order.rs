@@ -5,6 +5,8 @@
 //! comes once, and a lane reads only its own.
 //!
 //! In time order nothing but each window's rows is shuffled, and the lanes take the windows in turn.
+//!
+//! A segment of a followed dataset is one epoch, whose number is the position at which it begins.
 
 use std::ops::Range;
 
@@ -31,6 +33,8 @@ pub(crate) struct Order {
     given: u64,
     batches: u64,
     window_rows: u64,
+    /// The position at which its only epoch begins, if it is a segment's.
+    first: Option<u64>,
 }
 
 /// Keeps the streams of the three shuffles apart.
@@ -46,7 +50,7 @@ fn share(total: u64, part: u64, parts: u64) -> u64 {
 }
 
 impl Order {
-    pub fn new(dataset: &Dataset, lane: u32) -> Self {
+    pub fn new(dataset: &Dataset, lane: u32, first: Option<u64>) -> Self {
         let (lane, lanes, batches) = (u64::from(lane), u64::from(dataset.lanes), dataset.batches());
         let stretch = share(dataset.rows(), lane, lanes)..share(dataset.rows(), lane + 1, lanes);
         let given = if dataset.is_even() {
@@ -61,13 +65,17 @@ impl Order {
             given,
             batches,
             window_rows: dataset.window_rows.into(),
+            first,
         }
     }
 
     /// A batch, as places in the shuffled order of one or two windows. If the rows do not fill the batches, the
     /// shortfall is spread over all of them, so that no lane is left with a tiny batch or none.
     pub fn batch(&self, position: u64) -> Vec<(WindowId, Range<usize>)> {
-        let (epoch, batch) = (position / self.batches, position % self.batches);
+        let (epoch, batch) = match self.first {
+            Some(first) => (first, position - first),
+            None => (position / self.batches, position % self.batches),
+        };
         let (start, end) =
             (share(self.given, batch, self.batches), share(self.given, batch + 1, self.batches));
         if start == end {
@@ -81,11 +89,16 @@ impl Order {
         (start / self.window_rows..end.div_ceil(self.window_rows)).map(part).collect()
     }
 
-    pub fn after(&self, WindowId { epoch, index }: WindowId) -> WindowId {
+    pub fn after(&self, WindowId { epoch, index }: WindowId) -> Option<WindowId> {
         match (index + 1) * self.window_rows < self.given {
-            true => WindowId { epoch, index: index + 1 },
-            false => WindowId { epoch: epoch + 1, index: 0 },
+            true => Some(WindowId { epoch, index: index + 1 }),
+            false => self.first.is_none().then_some(WindowId { epoch: epoch + 1, index: 0 }),
         }
+    }
+
+    /// A segment's first window, unless the lane has none of its rows.
+    pub fn start(&self) -> Option<WindowId> {
+        self.first.filter(|_| self.given > 0).map(|epoch| WindowId { epoch, index: 0 })
     }
 
     /// A window's rows, as ranges of rows in files. A last, short window stays last.
@@ -149,7 +162,7 @@ mod tests {
         fn an_epoch_gives_each_row_once(
             sizes in prop::collection::vec(0..40u64, 1..6),
             (lanes, batch_rows, slack, epoch) in (1..7u32, 1..9u32, 0..20u32, 0..3u64),
-            (drop_remainder, seed, in_time) in any::<(bool, Option<u64>, bool)>(),
+            (drop_remainder, seed, in_time, is_segment) in any::<(bool, Option<u64>, bool, bool)>(),
         ) {
             let sequence = if in_time { Sequence::Time(seed) } else { seed.map_or(Sequence::Stretches, Sequence::Shuffled) };
             let file = |&rows: &u64| DataFile { name: String::new(), rows, footer: 0, stamp: None };
@@ -158,7 +171,7 @@ mod tests {
             let dataset = Dataset { folder, files, columns, lanes, batch_rows, drop_remainder, window_rows, sequence };
             let (batches, mut seen) = (dataset.batches(), Vec::new());
             for (lane, batch) in (0..lanes).flat_map(|lane| (0..batches).map(move |batch| (lane, batch))) {
-                let (order, before) = (Order::new(&dataset, lane), seen.len());
+                let (order, before) = (Order::new(&dataset, lane, is_segment.then_some(epoch * batches)), seen.len());
                 for (window, places) in order.batch(epoch * batches + batch) {
                     let ranges = order.rows(&dataset, window).unwrap().into_iter();
                     let rows: Vec<_> = ranges.flat_map(|(file, rows)| rows.map(move |row| (file, row))).collect();

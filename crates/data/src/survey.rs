@@ -68,7 +68,7 @@ pub fn survey(
 ) -> Result<Vec<Option<Surveyed>>> {
     let columns = columns.clone();
     let mut found = for_each_file(roots, folder, names, move |roots, place, name| {
-        describe(roots, place, name, &columns)
+        Ok(describe(roots, &place, name, &columns)?.map(|(surveyed, _)| surveyed))
     })?;
     let mut last = &None;
     for Surveyed { schema, .. } in found.iter_mut().flatten() {
@@ -79,6 +79,44 @@ pub fn survey(
         }
     }
     Ok(found)
+}
+
+/// What has been found of a file that may not be whole yet.
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Landed {
+    /// Its footer, and a hash of its first and last bytes, which are all of them if it is small.
+    Whole(Surveyed, u64),
+    /// It does not begin as Parquet does, and its name does not say that it is.
+    Other,
+    /// Why it has no footer that can be read.
+    Unreadable(String),
+}
+
+/// Like [`survey`], but a file that cannot be read leaves the others alone.
+pub fn survey_each(
+    roots: &Arc<Roots>,
+    folder: &str,
+    names: &[String],
+    columns: &Arc<[Column]>,
+) -> Result<Vec<Landed>> {
+    let columns = columns.clone();
+    let read = move |roots: &Roots, place: String, name| {
+        let Some((surveyed, file)) = describe(roots, &place, name, &columns)? else {
+            return Ok(Landed::Other);
+        };
+        let (object, some) = (&file.object, file.object.bytes.min(WHOLLY_HASHED_BYTES));
+        let hash = |range| object.read(range).map(|it| hash_of(&it)).map_err(|it| object::blame(&place, it));
+        let ends = match surveyed.digest {
+            Some(all) => all,
+            None => hash(0..some)?.rotate_left(1) ^ hash(object.bytes - some..object.bytes)?,
+        };
+        file.check_unchanged().map(|()| Landed::Whole(surveyed, ends))
+    };
+    for_each_file(roots, folder, names, move |roots, place, name| match read(roots, place, name) {
+        Err(DataError::File { reason, .. }) => Ok(Landed::Unreadable(reason)),
+        outcome => outcome,
+    })
 }
 
 /// Calls `read` with each file's address and name, on several threads, until one fails.
@@ -121,10 +159,15 @@ fn unwritten_index(note: &[u8]) -> Option<String> {
     serde_json::from_slice(note).ok().map(|Note { index_columns: [range] }| range.name)
 }
 
-fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> Result<Option<Surveyed>> {
-    let object = roots.open(&place)?;
+fn describe(
+    roots: &Roots,
+    place: &str,
+    name: String,
+    columns: &[Column],
+) -> Result<Option<(Surveyed, ParquetFile)>> {
+    let object = roots.open(place)?;
     let start =
-        |bytes: u64| object.read(0..object.bytes.min(bytes)).map_err(|error| DataError::file(&place, error));
+        |bytes: u64| object.read(0..object.bytes.min(bytes)).map_err(|error| object::blame(place, error));
     if !name.ends_with(".parquet") && ![MAGIC, b"PARE"].contains(&&start(MAGIC.len() as u64)?[..]) {
         return Ok(None);
     }
@@ -138,7 +181,7 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
             .unwrap_or_default();
         index = footer::note(bytes, "pandas").ok().flatten().and_then(unwritten_index);
     })?;
-    let catalog = Catalog::new(&file.footer.schema, &place);
+    let catalog = Catalog::new(&file.footer.schema, place);
     let describe = |column: &Column| -> io::Result<_> {
         Ok(match catalog.find(&column.name)? {
             Source::Leaf(leaf) if file.is_blank(leaf) => {
@@ -169,10 +212,11 @@ fn describe(roots: &Roots, place: String, name: String, columns: &[Column]) -> R
     let columns = columns.iter().filter(|_| file.rows > 0);
     let columns =
         columns.map(|it| describe(it).map_err(|error| file.blame(it, &error))).collect::<Result<_>>()?;
-    Ok(Some(Surveyed {
+    let surveyed = Surveyed {
         file: DataFile { name, rows: file.rows, footer: file.footer.hash, stamp: Some(file.object.stamp) },
         digest: digest.map(|bytes| hash_of(&bytes)),
         schema: Some(Schema { names: catalog.names, durations }),
         columns,
-    }))
+    };
+    Ok(Some((surveyed, file)))
 }

@@ -23,6 +23,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<Files>()?;
+    module.add_class::<Watch>()?;
     module.add_function(wrap_pyfunction!(hashes_of, module)?)?;
     module.add_function(wrap_pyfunction!(keys_of, module)?)
 }
@@ -68,6 +69,19 @@ impl Files {
         Ok(serde_json::to_string(&found.map_err(os_error)?).expect("it is plain data"))
     }
 
+    /// See [`stepwise_data::survey_each`].
+    fn survey_each(
+        &self,
+        py: Python<'_>,
+        folder: String,
+        names: Vec<String>,
+        columns: &str,
+    ) -> PyResult<String> {
+        let (roots, columns) = (self.0.clone(), columns_in(columns)?);
+        let found = interruptibly(py, move || stepwise_data::survey_each(&roots, &folder, &names, &columns))?;
+        Ok(serde_json::to_string(&found.map_err(os_error)?).expect("it is plain data"))
+    }
+
     /// See [`stepwise_data::witnesses`].
     fn witnesses(
         &self,
@@ -93,6 +107,32 @@ impl Files {
         let (roots, columns) = (self.0.clone(), columns_in(columns)?);
         interruptibly(py, move || stepwise_data::find_copy(&roots, &folder, &names, columns, samples))?
             .map_err(os_error)
+    }
+}
+
+/// See [`stepwise_data::Watch`].
+#[pyclass(module = "stepwise._core")]
+struct Watch {
+    roots: Arc<Roots>,
+    folder: String,
+    /// There is none before the first look, or after one that failed.
+    seen: Option<stepwise_data::Watch>,
+}
+
+#[pymethods]
+impl Watch {
+    #[new]
+    fn new(files: &Files, folder: String) -> Self {
+        Self { roots: files.0.clone(), folder, seen: None }
+    }
+
+    /// What has changed, and whether that is all there is, as at the first look and after a failure.
+    fn look(&mut self, py: Python<'_>) -> PyResult<(Vec<stepwise_data::Change>, bool)> {
+        let (roots, is_first) = (self.roots.clone(), self.seen.is_none());
+        let watch = self.seen.take().unwrap_or_else(|| stepwise_data::Watch::new(&self.folder));
+        let (watch, changes) = interruptibly(py, move || watch.look(&roots))?.map_err(os_error)?;
+        self.seen = Some(watch);
+        Ok((changes, is_first))
     }
 }
 

@@ -8,10 +8,11 @@ from stepwise._session.outline import Numbers, Outline
 
 SKIPPED = "/skipped"
 STOP = "stop-"
+TAKE = "take-"
 _INDEX = re.compile(r"0|[1-9][0-9]*")
 _DRAIN = re.compile(r"pending-(\d+)-\d+")
 _OWN = re.compile(
-    rf"({_INDEX.pattern})({SKIPPED})?|{_DRAIN.pattern}|{STOP}\d+"
+    rf"({_INDEX.pattern})({SKIPPED})?|{_DRAIN.pattern}|{STOP}\d+|{TAKE}[0-9a-f]{{12}}-\d+"
     rf"|begin-[0-9a-f]{{8}}|restart-[0-9a-f]{{12}}-\d+-\w+-\w+"
 )
 """What follows the prefix in the key of a batch, a skip, a drain, a stop, or a step that moves a dataset."""

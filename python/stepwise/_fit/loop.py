@@ -19,6 +19,7 @@ from stepwise._fit.callback import Callback
 from stepwise._fit.display import Display
 from stepwise._fit.drains import Drains
 from stepwise._fit.final_save import FinalSave
+from stepwise._fit.intake import Intake
 from stepwise._fit.keys import index_in
 from stepwise._fit.others import Others
 from stepwise._fit.progress import Progress
@@ -33,6 +34,7 @@ from stepwise._session.records import Result
 from stepwise._session.running import RunningLoop
 from stepwise._session.step import CompiledStep
 from stepwise.data import Dataset
+from stepwise.data.followed import Overtaken
 from stepwise.errors import (
     Error,
     InvalidRequest,
@@ -85,12 +87,14 @@ class Loop:
     recovery: Recovery = field(init=False)
     callback: Callback = field(init=False)
     stops: Stops = field(init=False)
+    intake: Intake = field(init=False)
 
     def __post_init__(self) -> None:
         self.submitter = Submitter(
             self.step, self.batches, self.display, self.skips, self.prefix, self.report
         )
-        self.stops = Stops(self.submitter, self.progress, self.in_flight)
+        self.intake = Intake(self.submitter, self.patience)
+        self.stops = Stops(self.submitter, self.progress, self.in_flight, self.intake)
         self.callback = Callback(self.submitter, self.on_result, self.stops)
         self.recovery = Recovery(
             self.step,
@@ -139,7 +143,11 @@ class Loop:
         return self.report
 
     def _run_to_end(self) -> None:
-        with self.step.session._notes.listening() as self.submitter.heard, self.saver.backstop.watching():
+        with (
+            self.step.session._notes.listening() as self.submitter.heard,
+            self.saver.backstop.watching(),
+            self.intake.following(),
+        ):
             while not self._attempt():
                 pass
         progress = self.progress
@@ -154,7 +162,7 @@ class Loop:
                 f"a rollback undid batches up to {progress.owed - 1}, and this call was given {progress.done}"
             )
             raise StepsLost(message, self.report.losses)
-        if not progress.done and self.is_exhausted:
+        if not progress.done and self.is_exhausted and not self.intake:
             raise InvalidRequest(
                 "fit was given no batches, so nothing was trained. An iterator can be used only once"
             )
@@ -165,6 +173,7 @@ class Loop:
         try:
             self.recovery.recover()
             if self.recovery.fatal is None and self.progress.done >= self.batches.first:
+                self.intake.find_place()
                 with self.saver.backstop:
                     self.callback.catch_up(self.recovery.others.known, self.progress.done, self.progress.end)
                 self.stops.record()
@@ -189,7 +198,7 @@ class Loop:
             if not self.recovery.rewind(error):
                 # A callback may be using another session, which will go on saying the same.
                 self._back_off(error)
-        except (Unavailable, Overloaded, OutcomeUnknown) as error:
+        except (Unavailable, Overloaded, OutcomeUnknown, Overtaken) as error:
             self._drain()
             self._back_off(error)
         except Refused as error:
@@ -212,14 +221,32 @@ class Loop:
             while len(self.window) < self.in_flight and not self._drains_for_save() and self._submit_next():
                 if not self.callback.is_recorded:
                     self._save_if_due()
-            if not self.window:
+            if self.window:
+                self._take_oldest()
+            elif not self._await_files():
                 return
-            self._take_oldest()
             self.saver.collect(wait=self.batches.kept_bytes > FULL_BYTES)
             self.batches.forget(self.saver.safe)
             # With no checkpoint to be had, memory stays bounded at the price of not being able to replay.
             if self.saver.failing and self.batches.kept_bytes > FULL_BYTES:
                 self.batches.forget(self.progress.done)
+
+    def _await_files(self) -> bool:
+        """Waits a moment for a followed dataset's next batch. False if the loop is to end instead."""
+        self.intake.settle()
+        done, length = self.progress.done, self.batches.length
+        is_late = time.monotonic() >= self.deadline
+        if (
+            not self.intake
+            or is_late
+            or done >= min(self.progress.end, math.inf if length is None else length)
+        ):
+            return False
+        if self.intake.has_ended(done):
+            return False
+        self.saver.start_if_unsaved(done)
+        self.intake.wait()
+        return True
 
     def _save_if_due(self) -> None:
         done, hurry = self.progress.done, self.batches.kept_bytes > HURRY_BYTES
@@ -245,6 +272,8 @@ class Loop:
         if self.window and self.alone == index - 1:
             return False
         if not self._follows_window():
+            return False
+        if self.intake and index < self.progress.end and not self.intake.has_batch(index, self.progress.done):
             return False
         with self.saver.backstop:
             work = self.submitter.work(index) if index < self.progress.end else None
@@ -297,9 +326,11 @@ class Loop:
 
     def _take_oldest(self) -> None:
         index = self.progress.done
+        self.intake.settle(index)
         try:
             result = self.submitter.settle(index, self.window[0])
         except StepFailed as error:
+            self.intake.check_failure(error)
             self._skip_or_raise(error, index)
             return
         self.window.popleft()
@@ -335,6 +366,7 @@ class Loop:
 
     def _drain(self) -> None:
         """Lets the steps in flight end. Whatever became of them, submitting their keys again settles it."""
+        self.intake.drain()
         while self.window:
             if (future := self.window.popleft()).exception() is None:
                 index = index_in(future.result().key, self.prefix)

@@ -72,6 +72,11 @@ class Saver:
             )
             self._last_index, self._last_time = submitted, time.monotonic()
 
+    def start_if_unsaved(self, done: int) -> None:
+        """For a loop that is waiting for files, with no batch under way."""
+        if done > self.safe:
+            self.start_if_due(done, done, hurry=False)
+
     def is_due(self, submitted: int, hurry: bool) -> bool:
         seconds = time.monotonic() - self._last_time
         due = submitted - self._last_index >= self._every_steps or seconds >= self._every_seconds

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import operator
 
+from stepwise._fit.intake import Intake
 from stepwise._fit.keys import STOP
 from stepwise._fit.progress import Progress
 from stepwise._fit.submitter import Submitter
@@ -19,7 +20,8 @@ class Stop(Exception):
     """Raise it from `on_result` to end `sw.fit`, which then saves and returns as if its batches had run out.
 
     Raised for batch `i`, it makes the loop `i + in_flight` batches long, whatever fails meanwhile. The
-    callback is still given the last of those. A program that is run again trains no further.
+    callback is still given the last of those. A program that is run again trains no further. A followed
+    dataset waits for no more files to make up that number.
 
     Args:
         reason: As for any exception.
@@ -35,7 +37,8 @@ class Stop(Exception):
 class Stops:
     """Where one call of `sw.fit` has been told to end, by its callback or by an earlier call's."""
 
-    def __init__(self, submitter: Submitter, progress: Progress, in_flight: int) -> None:
+    def __init__(self, submitter: Submitter, progress: Progress, in_flight: int, intake: Intake) -> None:
+        self._intake = intake
         self._submitter, self._progress, self._in_flight = submitter, progress, in_flight
         self._session, self._prefix = submitter.step.session, submitter.prefix
         self.at: int | None = None
@@ -55,7 +58,8 @@ class Stops:
         if self.at is None:
             progress = self._progress
             # An earlier call may have had more in flight.
-            self._end_at(max(index + self._in_flight, stop.steps, progress.reached or 0, progress.owed))
+            end = min(max(index + self._in_flight, progress.owed), self._intake.planned())
+            self._end_at(max(int(end), stop.steps, progress.reached or 0))
 
     def record(self) -> None:
         """Runs the step that says so, unless the history has it or no other session can have the run."""

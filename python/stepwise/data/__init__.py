@@ -20,12 +20,14 @@ from stepwise.data.columns import (
 )
 from stepwise.data.dataset import Dataset
 from stepwise.data.dataset import _label_of as _label_of
+from stepwise.data.followed import Followed
 from stepwise.data.opening import parquet
 
 __all__ = [
     "Bag",
     "Column",
     "Dataset",
+    "Followed",
     "bag",
     "column",
     "hash_ids",

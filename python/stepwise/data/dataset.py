@@ -55,6 +55,7 @@ class Options(NamedTuple):
     compare_data: bool
     files_expire: bool = False
     balance: str | None = None
+    follows: bool = False
 
 
 def _label_of(name: str) -> str:
@@ -97,7 +98,7 @@ class Dataset:
         """The batches in an epoch of all the files."""
         self.steps = None if self.epochs is None else self.epochs * self.steps_per_epoch
         """The batches in all its epochs. With `only_new`, fewer may be left to read."""
-        if not self.steps_per_epoch:
+        if not self.steps_per_epoch and not options.follows:
             raise self._error(f"{self._folder} has {self.rows} rows, which make no batch")
         if f"{name}/position" in graph.variables:
             raise self._error(
@@ -140,7 +141,7 @@ class Dataset:
         """
         self._check_is_read()
         if self._options.only_new:
-            raise self._error("with only_new no file is read again; leave that out to restart it")
+            raise self._error("with only_new or follow no file is read again; leave that out to restart it")
         with session._budget():
             self._plan(session, lambda wanted, state: passes.afresh(wanted, state, 0))
             self._take_to_start(session)
@@ -294,7 +295,7 @@ class Dataset:
 
     def _state(self, session: Session) -> State:
         last, first_page = self._last_pass(session), session.read(self._first_pages[0])
-        state = State(0, last, {"files0": first_page}).completed(session, self.name)
+        state = State(0, last, {"files0": first_page}, self.name).completed(session, self.name)
         return state._replace(position=int(session.read(self.position)))
 
     def _record(self, session: Session, plan: Plan | None, state: State, key: str) -> int:
@@ -419,9 +420,9 @@ class Dataset:
             "window_rows": max(window, batch_size // lanes),
             "sequence": {"time": seed} if is_by_time else "stretches" if seed is None else {"shuffled": seed},
         }
-        first = passes.first_pass(self._wanted())
+        first = self._first_plan()
         position, *chosen = self._address(first)
-        self._first_pages = [
+        self._first_pages[:0] = [
             self._page(part, len(page), page) for part, page in first.ledger.encode().items()
         ]
         # It is in every checkpoint of the dataset, so that a restore takes back a later warm start's.
@@ -437,11 +438,15 @@ class Dataset:
         balance = self._options.balance
         return batch if balance is None or lanes == 1 else replicas.rebalance(batch, balance)
 
+    def _first_plan(self) -> Plan:
+        """What the variables are made with."""
+        return passes.first_pass(self._wanted())
+
     def _index(self) -> Tensor:
         """Which batch a step reads. One that is fed this neither reads nor moves the position."""
         self._check_is_read()
         if self._options.only_new:
-            raise self._error("with only_new no file is read again, so it cannot be a held-out set")
+            raise self._error("with only_new or follow no file is read again, so it cannot be a held-out set")
         return self._taken
 
     def _address(self, first: Plan) -> list[Tensor]:

@@ -41,6 +41,57 @@ class Listing(NamedTuple):
     """The address of everything in the folders that were listed, whether or not it is wanted."""
 
 
+class Place(NamedTuple):
+    """A folder that is followed."""
+
+    reader: _core.Files
+    folder: str
+    """These two are as in a `Listing`."""
+    bucket: str
+    """Its URL, if it is in one."""
+    pattern: tuple[str, ...]
+
+
+def place_of(location: Any) -> Place:
+    """That of a folder, a URL or a pattern, which need have no files yet. Raises `OSError` or `BadFiles`."""
+    if not isinstance(location, str | bytes | os.PathLike):
+        raise BadFiles("follow=True takes one folder or one pattern, such as 'logs/day=*/part-*'")
+    bucket, path, query = _split(location)
+    reader, pattern = _core.Files([bucket + query] if bucket else []), list[str]()
+    if (wildcard := _WILDCARD.search(path)) and not (
+        reader.list(bucket + path, 1) if bucket else os.path.isdir(path)
+    ):
+        folder = path[: wildcard.start()].rpartition("/")[0]
+        path, pattern = folder, path[len(folder) + 1 :].split("/")
+    if reader.list(bucket + path or "/", 1) is None:
+        raise BadFiles(f"{path} is a file, and follow=True takes the folder in which files land")
+    _core.Files.remember([bucket + path + query] if bucket else [])
+    return Place(reader, bucket + path, bucket, tuple(pattern))
+
+
+def is_wanted(place: Place, name: str) -> bool:
+    pattern = list(place.pattern)
+    return _matches(name.split("/"), pattern) and _is_data(place.folder, name, pattern)
+
+
+def is_shorter(path: str, size: int) -> bool:
+    """A file that has just gone is."""
+    try:
+        return os.path.getsize(path) < size
+    except FileNotFoundError:
+        return True
+
+
+def refuse_tables(place: Place, new: list[str], listed: set[str], are_plain: bool, is_first: bool) -> None:
+    """Looks for a table's log among these names, and at first in the folders above too."""
+    root = place.folder.removeprefix(place.bucket)
+    # The folder may be a table's before it has a file. And one file stands for all that are named alike.
+    alike = {(posixpath.dirname(it), re.sub(r"[0-9]", "0", it)): it for it in new}
+    files, paths = {f"{root}/{it}" for it in (*alike.values(), "_")}, {f"{root}/{it}" for it in listed}
+    if table := tables.find(place.reader, place.bucket, files, paths, {root if is_first else ""}, are_plain):
+        raise BadFiles(table)
+
+
 def find(location: Any, are_plain: bool) -> Listing:
     """The files of a path, a URL or a pattern, or of several. Raises `OSError` or `BadFiles`."""
     is_single = isinstance(location, str | bytes | os.PathLike) or not isinstance(location, Iterable)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import numbers
 import os
 from collections.abc import Iterable, Mapping
 from typing import Any, Literal
@@ -9,9 +10,10 @@ from typing import Any, Literal
 from stepwise._graph.arguments import as_int, as_seed
 from stepwise._graph.graph import Graph
 from stepwise._graph.origin import graph_error
-from stepwise.data import passes, survey
+from stepwise.data import listing, passes, survey
 from stepwise.data.columns import Column, column
 from stepwise.data.dataset import Dataset, Options, Order
+from stepwise.data.followed import Followed, Following
 from stepwise.data.listing import BadFiles
 
 
@@ -29,6 +31,8 @@ def parquet(
     order: Literal["time"] | None = None,
     balance: str | None = None,
     only_new: bool = False,
+    follow: bool = False,
+    idle_seconds: float | None = None,
     files_expire: bool = False,
     compare_times: bool = True,
     compare_data: bool = True,
@@ -56,6 +60,9 @@ def parquet(
         balance: The name of a `bag` column. Each batch is then dealt among the replicas by that column's
             lengths, as `sw.replicate` does with `balance`. The batches stay the same; shares differ in size.
         only_new: Reads only the files that the workspace has not finished under this `name`.
+        follow: Has `sw.fit` take files in as they land in one folder or pattern, and train on each once. The
+            dataset is then a `Followed`, and no footer is read here.
+        idle_seconds: With `follow`, a loop ends once it has read all, and no file has landed for this long.
         files_expire: Says that old files are deleted or left out, and never merged into others. Otherwise,
             when a known file has gone, new ones are searched for its rows; and `only_new` refuses them.
         compare_times: Whether a step fails on a file whose time of modification has changed. Turn it off if
@@ -80,16 +87,32 @@ def parquet(
         order == "time",
     )
     epochs = None if epochs is None else as_int(epochs, operation, "epochs", range(1, 2**32))
-    flags = bool(only_new), bool(compare_times), bool(compare_data), bool(files_expire)
-    options = Options(epochs, *flags, balance)
+    if follow and (epochs != 1 or drop_remainder):
+        raise graph_error(
+            operation, "follow trains on each row once, so it takes no epochs or drop_remainder"
+        )
+    if idle_seconds is not None and not (
+        follow and isinstance(idle_seconds, numbers.Real) and idle_seconds >= 0
+    ):
+        raise graph_error(
+            operation, f"idle_seconds needs follow=True and 0 or more seconds, not {idle_seconds!r}"
+        )
+    flags = bool(only_new or follow), bool(compare_times), bool(compare_data), bool(files_expire)
+    options = Options(None if follow else epochs, *flags, balance, bool(follow))
     wanted = {key: kind if isinstance(kind, Column) else column(kind) for key, kind in columns.items()}
     bags = [key for key, kind in wanted.items() if kind.length == "any"]
     if balance is not None and not (isinstance(balance, str) and balance in bags):
         raise graph_error(
             operation, f"balance names one of its `sw.data.bag` columns, {bags}, not {balance!r}"
         )
+    following = None
     try:
-        found = survey.take(location, wanted, sequence.is_by_time, bool(plain_files))
+        if follow:
+            place = listing.place_of(location)
+            following = Following(place, place.pattern, idle_seconds, bool(plain_files))
+            found = survey.settle(place, {}, wanted)
+        else:
+            found = survey.take(location, wanted, sequence.is_by_time, bool(plain_files))
         for other in (data for data in graph._datasets if data.name != name):
             survey.compare(found, other._survey, other.name)
     except (OSError, BadFiles) as error:
@@ -100,6 +123,9 @@ def parquet(
     settings = wanted, sequence, options
     for same in (data for data in graph._datasets if data.name == name):
         # A notebook's cell may be run twice.
-        if same._survey[:3] == found[:3] and (same.columns, same._order, same._options) == settings:
+        is_alike = same._survey[:3] == found[:3] and (same.columns, same._order, same._options) == settings
+        if is_alike and (not isinstance(same, Followed) or same._following == following):
             return same
+    if following is not None:
+        return Followed(graph, name, found, *settings, following)
     return Dataset(graph, name, found, wanted, sequence, options)

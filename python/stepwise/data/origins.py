@@ -271,7 +271,7 @@ class _Arrival:
         return mark_of(State.read(self._session, folder, self.held))
 
     def _copy(self, source: _Source, folder: str, target: str) -> None:
-        pattern = re.compile(rf"{re.escape(folder)}(/(position|order|origin|files-?\d+))")
+        pattern = re.compile(rf"{re.escape(folder)}(/(position|order|origin|files-?\d+|taken(-\d+)?))")
         workspace, checkpoint, owner, contents = source
         self._make(
             {

@@ -33,12 +33,17 @@ MOST_CHOSEN_FILES = 65_536
 _TAG = 0x5703
 """The top 16 bits of `Pass.contents`. Release 0.2 had a plain hash there, and kept no ledger."""
 _PART_BITS = 24
+FOLLOWED = _TAG << 2 * _PART_BITS
+"""The `Pass.contents` of a followed dataset."""
 _SAY_WHICH = (
     "If they are copies, or have only been mended, call its resume(session), or pass compare_data=False for "
     "copies. If they are new, call its restart(session)"
 )
-_UNRECORDED = "follows files of which an earlier release kept no record, so some may have been read"
-_SAY_WHAT_WAS_READ = (
+_UNRECORDED = (
+    "follows files of which an earlier release kept no record, or that were read with follow=True, so some "
+    "may have been read"
+)
+SAY_WHAT_WAS_READ = (
     "Say once which of its files hold rows that have been trained on, with its resume(session, "
     "already_read=[PATTERN, ...]), or with resume(session) if none do"
 )
@@ -105,6 +110,8 @@ class _Past:
         self.entries = [Entry.of(wanted.survey.folder, file, Status.FIRST) for file in self.files]
         ledger = None if state is None else Ledger.decode(state.pages)
         self.ledger = ledger if ledger and state and ledger[:2] == state.last[:2] else None
+        is_followed = state is not None and state.last.contents == FOLLOWED
+        self._meanings = ledger.meanings if ledger and (self.ledger or is_followed) else {}
         self._is_used = state is not None and not state.is_new()
         has_read = state is not None and (bool(state.position) or is_old(state.last))
         self.is_partial = self.ledger.is_partial if self.ledger else has_read
@@ -134,6 +141,7 @@ class _Past:
             it[:3]: it._replace(status=Status.FOREIGN, sample=()) for it in known if it[:3] not in held
         }
         self._foreign += adopted.values()
+        self.is_partial |= any(it.last.contents == FOLLOWED and it.position for it in states)
 
     def with_foreign(self, entries: list[Entry]) -> list[Entry]:
         return self._foreign + [it for it in entries if it.status != Status.FOREIGN]
@@ -154,7 +162,7 @@ class _Past:
             if self.found[at] is None and (found[at] is not None or (gone and file.rows)):
                 raise Refusal(
                     f"has files such as {file.name} that are, or stand in the place of, files that its "
-                    f"model's source has read under another dataset's name. {_SAY_WHAT_WAS_READ}"
+                    f"model's source has read under another dataset's name. {SAY_WHAT_WAS_READ}"
                 )
 
     def _find_gone(self, entries: list[Entry], missing: set[int]) -> set[int]:
@@ -207,7 +215,7 @@ class _Past:
             gone[entry.folder].append(entry.rows)
         for at in self.new():
             new[self.entries[at].folder].append(self.files[at])
-        advice = _SAY_WHAT_WAS_READ if self._wanted.only_new else "If they are new, call its restart(session)"
+        advice = SAY_WHAT_WAS_READ if self._wanted.only_new else "If they are new, call its restart(session)"
         for folder in sorted(gone.keys() & new.keys()):
             before, now = sorted(gone[folder]), sorted(file.rows for file in new[folder])
             # Files of one fixed size may come and go.
@@ -223,13 +231,23 @@ class _Past:
         if missing and new and self.ledger and self.ledger.sampled_columns == OLD_SAMPLES:
             raise Refusal(
                 f"has new files such as {self.files[new[0]].name} in place of {missing} that an earlier "
-                f"release read, and cannot check them for a compaction of those. {_SAY_WHAT_WAS_READ}"
+                f"release read, and cannot check them for a compaction of those. {SAY_WHAT_WAS_READ}"
             )
         if missing and new and not self._wanted.files_expire:
             raise Refusal(
                 f"has new files such as {self.files[new[0]].name} in place of {missing} that have been read, "
-                f"so they may be a compaction of those. {_SAY_WHAT_WAS_READ}. If old files are only deleted "
+                f"so they may be a compaction of those. {SAY_WHAT_WAS_READ}. If old files are only deleted "
                 "or left out, and never merged into others, pass files_expire=True to `sw.data.parquet`"
+            )
+
+    def refuse_missing(self) -> None:
+        """For a dataset that is to be followed, and will remember only the files that are here."""
+        missing = [self.known[index] for index in self._missing if self.known[index].folder]
+        is_replaced = not {it.path for it in missing}.isdisjoint(it.path for it in self.entries)
+        if is_replaced or (missing and not self._wanted.files_expire):
+            raise Refusal(
+                f"lacks {len(missing)} file(s) that have been read, so others may be a compaction or a "
+                f"rewrite of those. {SAY_WHAT_WAS_READ}"
             )
 
     def refuse_copies(self) -> None:
@@ -256,7 +274,7 @@ class _Past:
         if copy:
             raise Refusal(
                 f"has new files such as {self.files[new[copy[0]]].name} with rows of a file that has been "
-                f"read, as after a compaction. {_SAY_WHAT_WAS_READ}. If new days repeat nearly all rows, "
+                f"read, as after a compaction. {SAY_WHAT_WAS_READ}. If new days repeat nearly all rows, "
                 "also read a column that has the day"
             )
 
@@ -389,20 +407,27 @@ class _Past:
 
     def meanings(self) -> dict[int, int]:
         """Those of the ledger, with those of the wanted columns."""
-        meanings = dict(self.ledger.meanings) if self.ledger else {}
-        for (source, role), (kind, is_stated) in self._wanted.survey.meanings.items():
-            before = kind_in(meanings, (source, role)) or kind
-            if before != kind and (not is_stated or (role == "hashed" and self._is_used)):
-                why = mismatch(source, role, (before, "the files before"), (kind, "these"))
-                raise Refusal(f"cannot follow the files that were read under its name: {why}")
-            meanings[hash_of([source, role])] = int.from_bytes(kind.encode(), "little")
-        return meanings
+        return with_meanings(self._meanings, self._wanted.survey, self._is_used)
 
     def whole(self, position: int | None, notice: str = "") -> Plan:
         """A pass over all the files."""
         ledger = self.written(dict.fromkeys(range(len(self.files)), Status.FIRST))
         ledger = ledger._replace(meanings=ledger.meanings | {LOCATION: hash_of(self._wanted.survey.folder)})
         return Plan(position, self._wanted.this, ledger, notice=notice)
+
+
+def with_meanings(
+    known: dict[int, int], survey: Survey, is_used: bool, place: str = "these"
+) -> dict[int, int]:
+    """A ledger's meanings, with those of these files' columns."""
+    meanings = dict(known)
+    for (source, role), (kind, is_stated) in survey.meanings.items():
+        before = kind_in(meanings, (source, role)) or kind
+        if before != kind and (not is_stated or (role == "hashed" and is_used)):
+            why = mismatch(source, role, (before, "the files before"), (kind, place))
+            raise Refusal(f"cannot follow the files that were read under its name: {why}")
+        meanings[hash_of([source, role])] = int.from_bytes(kind.encode(), "little")
+    return meanings
 
 
 def first_pass(wanted: Wanted) -> Plan:
@@ -444,6 +469,28 @@ def has_finished(wanted: Wanted, state: State) -> bool:
     return len(past.among(Status.FINISHED)) == sum(file.rows > 0 for file in past.files)
 
 
+def finished(
+    wanted: Wanted, state: State | None, heritage: Heritage, already_read: Collection[int] | None
+) -> list[int]:
+    """The files that a dataset is to pass over when it begins to follow them. The others must be new."""
+    past, is_vouched = _Past(wanted, state), already_read is not None
+    past.adopt(heritage.renamed)
+    past.review_foreign(is_vouched)
+    if past.is_partial and not is_vouched:
+        raise Refusal(f"{_UNRECORDED}. {SAY_WHAT_WAS_READ}")
+    _reviewed(past, already_read)
+    for at in past.among(Status.FIRST, Status.LEFT):
+        raise Refusal(
+            f"has a file, {past.files[at].name}, of a pass that has not ended. End that without follow=True, "
+            "or give up its other rows with its resume(session, already_read=[PATTERN, ...])"
+        )
+    if not is_vouched and past.known:
+        past.refuse_missing()
+        if past.new():
+            past.refuse_copies()
+    return past.among(Status.FINISHED)
+
+
 def next_new_pass(
     wanted: Wanted, state: State, heritage: Heritage, already_read: Collection[int] | None
 ) -> Plan | None:
@@ -472,7 +519,7 @@ def next_new_pass(
         plan = Plan(None, state.last, ledger._replace(followed=heritage.token or ledger.followed))
         return None if plan.ledger == past.ledger else plan
     if past.is_partial and past.new() and not is_vouched:
-        raise Refusal(f"{_UNRECORDED}. {_SAY_WHAT_WAS_READ}")
+        raise Refusal(f"{_UNRECORDED}. {SAY_WHAT_WAS_READ}")
     plan = _next_new_files(wanted, _reviewed(past, already_read), is_vouched)
     return plan._replace(ledger=plan.ledger._replace(followed=heritage.token or plan.ledger.followed))
 
@@ -480,7 +527,7 @@ def next_new_pass(
 def _refuse_doubtful(wanted: Wanted, past: _Past, heritage: Heritage) -> None:
     """Refuses to go by a record that may not be that of all the model's weights."""
     if heritage.is_unknown:
-        raise Refusal(f"trains weights that came with no whole record of their files. {_SAY_WHAT_WAS_READ}")
+        raise Refusal(f"trains weights that came with no whole record of their files. {SAY_WHAT_WAS_READ}")
     own = past.progress()
     others = _Past(wanted, heritage.rival).progress() if heritage.rival or heritage.is_cold else own
     for at in (at for at, it in enumerate(others) if it != own[at]):
@@ -578,7 +625,7 @@ def _new_files(wanted: Wanted, past: _Past, is_vouched: bool) -> Plan:
     for at in (at for at in new if past.entries[at].path in replaced and not is_vouched):
         raise Refusal(
             f"has a file, {files[at].name}, that has been rewritten since it was read, so its rows may not "
-            f"be new. {_SAY_WHAT_WAS_READ}"
+            f"be new. {SAY_WHAT_WAS_READ}"
         )
     for at in past.among(Status.LEFT):
         raise Refusal(

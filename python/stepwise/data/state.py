@@ -31,6 +31,8 @@ class State(NamedTuple):
     last: Pass
     pages: dict[str, np.ndarray]
     """The ledger's, by the ends of their variables' names. All but the first may be left unread."""
+    folder: str = ""
+    """What its variables' names begin with."""
 
     @staticmethod
     def read(session: Session, folder: str, held: Container[str]) -> State | None:
@@ -39,7 +41,7 @@ class State(NamedTuple):
             return None
         last, first = Pass(*session.read(f"{folder}/order").tolist()), f"{folder}/files0"
         page = session.read(first) if first in held else np.zeros(PAGE, np.int64)
-        return State(int(session.read(f"{folder}/position")), last, {"files0": page})
+        return State(int(session.read(f"{folder}/position")), last, {"files0": page}, folder)
 
     def completed(self, session: Session, folder: str) -> State:
         """With all its pages. They share a snapshot, since each costs as much as the workspace has shards."""

@@ -6,7 +6,7 @@ import collections
 import json
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from decimal import Decimal
 from typing import Any, NamedTuple
 
@@ -23,6 +23,10 @@ _NOTE = re.compile(
     re.IGNORECASE,
 )
 """The names of files that are known to hold no rows."""
+NOT_PARQUET = (
+    "it is not a Parquet file, so any rows would be left out. Convert it, as `stepwise convert` does for "
+    "CSV, or name the others with a pattern such as '**/*.parquet'"
+)
 _ENDING = re.compile(r"\.[^./]*(\.(gz|bz2|zst|lz4|xz|zip))?$", re.IGNORECASE)
 _WHOLE_FLOAT = re.compile(r"-?(0|[1-9]\d*)\.0+|-?[1-9](\.\d+)?(e\+|(?<=\.\d)E|(?<=\d\d)E)\d\d?")
 _SPELLINGS = {"10": "ids spelled like 10", "10.0": "ids spelled like 10.0"}
@@ -65,30 +69,46 @@ class Survey(NamedTuple):
 
 def take(location: Any, columns: Mapping[str, Column], is_by_time: bool, are_plain: bool) -> Survey:
     """Reads the footers. Raises `OSError` or `BadFiles`."""
-    reader, folder, names, named, present = listing.find(location, are_plain)
-    names = sorted(names, key=_naturally) if is_by_time else names
+    reader, folder, names, named, present = place = listing.find(location, are_plain)
+    names = sorted(names, key=naturally) if is_by_time else names
     wanted = json.dumps([kind._encode(name) for name, kind in columns.items()])
     found = dict(zip(names, json.loads(reader.survey(folder, names, wanted)), strict=True))
     for name in (name for name, it in found.items() if it is None):
         is_converted = f"{_ENDING.sub('', name, 1)}.parquet" in found
         # A bucket's empty objects are not listed as files.
         is_empty = folder[:5] != "s3://" and not os.path.getsize(f"{folder}/{name}")
-        if name in named or not (is_converted or is_empty or _NOTE.search(name)):
-            raise BadFiles(
-                f"{folder}/{name}: it is not a Parquet file, so any rows would be left out. Convert it, as "
-                "`stepwise convert` does for CSV, or name the others with a pattern such as '**/*.parquet'"
-            )
-    files = [File(**it["file"], digest=it["digest"]) for it in found.values() if it]
-    if not files:
+        if name in named or not (is_converted or is_empty or holds_no_rows(name)):
+            raise BadFiles(f"{folder}/{name}: {NOT_PARQUET}")
+    if not any(found.values()):
         raise BadFiles(f"{folder}: there are no Parquet files in it")
-    _fill_schemas([it for it in found.values() if it])
-    filled = {f"{folder}/{name}": it for name, it in found.items() if it and it["file"]["rows"]}
+    return settle(place, {name: it for name, it in found.items() if it}, columns)._replace(present=present)
+
+
+def holds_no_rows(name: str) -> bool:
+    """Whether that is known of a file that is not Parquet."""
+    return _NOTE.search(name) is not None
+
+
+def role_of(column: Column) -> str:
+    return "hashed" if column.buckets else "key" if column.is_key else "number"
+
+
+def settle(
+    where: listing.Listing | listing.Place,
+    found: dict[str, Any],
+    columns: Mapping[str, Column],
+    seen: Container[str] = (),
+) -> Survey:
+    """That of these footers, by their files' names. Earlier files have had the columns that were `seen`."""
+    folder, files = where.folder, [File(**it["file"], digest=it["digest"]) for it in found.values()]
+    _fill_schemas(list(found.values()))
+    filled = {f"{folder}/{name}": it for name, it in found.items() if it["file"]["rows"]}
     meanings: dict[tuple[str, str], Meaning] = {}
     for at, (name, column) in enumerate(columns.items() if filled else ()):
         source = column.source or name
-        _check_presence(source, column, at, filled)
+        _check_presence(source, column, at, filled, name in seen)
         _check_spellings(source, at, filled)
-        role = "hashed" if column.buckets else "key" if column.is_key else "number"
+        role = role_of(column)
         kinds = {it["columns"][at][0]: place for place, it in reversed(filled.items())}
         meaning, first = _settle(source, column, role, kinds), meanings.get((source.lower(), role))
         # Where a column is read twice, what the files decide counts before what the program has stated.
@@ -100,8 +120,8 @@ def take(location: Any, columns: Mapping[str, Column], is_by_time: bool, are_pla
             and (spelling := _settle_spelling(source, column, at, filled))
         ):
             meanings[source.lower(), "spelling"] = spelling
-    largest = max(filter(None, found.values()), key=lambda it: it["file"]["rows"])
-    return Survey(folder, files, meanings, present, reader, [column[2] for column in largest["columns"]])
+    largest: dict[str, Any] = max(found.values(), key=lambda it: it["file"]["rows"], default={"columns": []})
+    return Survey(folder, files, meanings, frozenset(), where.reader, [it[2] for it in largest["columns"]])
 
 
 def compare(new: Survey, other: Survey, name: str) -> None:
@@ -146,11 +166,11 @@ def _fill_schemas(files: list[dict[str, Any]]) -> None:
                 column[0] = f"{units[column[1]]} span"
 
 
-def _naturally(name: str) -> list[str | int]:
+def naturally(name: str) -> list[str | int]:
     return [int(part) if at % 2 else part for at, part in enumerate(re.split(r"([0-9]+)", name))]
 
 
-def _check_presence(source: str, column: Column, at: int, files: dict[str, Any]) -> None:
+def _check_presence(source: str, column: Column, at: int, files: dict[str, Any], was_seen: bool) -> None:
     """A name that no file has is more likely a mistake than a new feature, so that takes `optional`."""
     lacking = [place for place, it in files.items() if it["columns"][at][0] == "absent"]
     has_default = column.default is not None and not column._may_vary()
@@ -159,7 +179,7 @@ def _check_presence(source: str, column: Column, at: int, files: dict[str, Any])
     for place in (it for it in lacking if it[:5] != "s3://"):
         if f"/{source.lower()}=" in (real := os.path.dirname(os.path.realpath(place))).lower():
             raise BadFiles(f"{place}, column {source!r}: a link hides its partition. Give the path {real}")
-    if lacking and not column.optional and (not has_default or len(lacking) == len(files)):
+    if lacking and not column.optional and (not has_default or (len(lacking) == len(files) and not was_seen)):
         names = ", ".join(dict.fromkeys(name for name in files[lacking[0]]["names"]))
         absent = f"no folder is named {source}=VALUE" if column.is_partition else "there is no such column"
         remedy = "pass optional=True" if has_default or column._may_vary() else "give it a default"

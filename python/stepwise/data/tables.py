@@ -88,6 +88,10 @@ def find(
     return None
 
 
+def is_of_log(path: str) -> bool:
+    return _LOG.search(path) is not None
+
+
 def _upwards(folder: str) -> Iterator[str]:
     """The folder and those above it. The root is the empty string."""
     parts = folder.rstrip("/").split("/")

@@ -1,6 +1,6 @@
 //! Reading examples from files.
 //!
-//! The operation names its files and their exact contents, so a batch is a function of its position alone and
+//! The operation or its inputs name the files and their exact contents, so a batch is a function of those inputs alone and
 //! is planned like any other. Only the reading is not done here: whoever runs the graph lends it a reader.
 
 use std::sync::Arc;
@@ -18,6 +18,7 @@ const FILES_AN_OPERATION: usize = 16;
 /// `(position, lane)` to each column's values, and after a bag's values its int64 lengths.
 ///
 /// A third input, if there is one, chooses the files that the position is counted in. It has a bit for each, in int64 words.
+/// If the dataset has no files, it is *followed*, and that input is a queue of [`Segment`]s.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReadBatch {
     /// What to read.
@@ -126,8 +127,44 @@ pub struct BatchAddress<'a> {
     pub position: u64,
     /// Whose share it is.
     pub lane: u32,
-    /// A bit for each file that counts, unless all do.
-    pub chosen: Option<&'a [i64]>,
+    /// The files that the position is counted in.
+    pub files: Files<'a>,
+    /// The segment after those, if they are a segment and the queue has another.
+    pub next: Option<Segment<'a>>,
+}
+
+/// The files that a position is counted in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Files<'a> {
+    /// The dataset's own.
+    All,
+    /// A bit for each of those.
+    Chosen(&'a [i64]),
+    /// Those that a followed dataset took in together.
+    Segment(Segment<'a>),
+}
+
+/// Some files that are read once, as an epoch of them would be. In a queue it is `first`, `end`, the length of `files`, and those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Segment<'a> {
+    /// The position of its first batch.
+    pub first: u64,
+    /// That after its last.
+    pub end: u64,
+    /// A JSON list of [`DataFile`]s, in little-endian words.
+    pub files: &'a [i64],
+}
+
+impl<'a> Segment<'a> {
+    /// Those in a queue, as far as it is well formed.
+    fn all(mut queue: &'a [i64]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let (&[first, end, length], rest) = queue.split_first_chunk()?;
+            let files;
+            (files, queue) = rest.split_at_checked(length.try_into().ok()?)?;
+            Some(Self { first: first.try_into().ok()?, end: end.try_into().ok()?, files })
+        })
+    }
 }
 
 /// What one row of a column holds.
@@ -181,8 +218,13 @@ impl Dataset {
     pub fn only(&self, chosen: &[i64]) -> Result<Self> {
         let is_chosen = |at: usize| chosen.get(at / 64).is_some_and(|word| word >> (at % 64) & 1 == 1);
         let files = self.files.iter().enumerate().filter(|&(at, _)| is_chosen(at));
-        let part = Self { files: files.map(|(_, file)| file.clone()).collect(), ..self.clone() };
-        part.check().map(|()| part)
+        self.with(files.map(|(_, file)| file.clone()).collect())
+    }
+
+    /// The same with other files.
+    pub fn with(&self, files: Vec<DataFile>) -> Result<Self> {
+        let part = Self { files, folder: self.folder.clone(), columns: self.columns.clone(), ..*self };
+        part.check_rows().map(|()| part)
     }
 
     /// The memory that this description takes. Each replica's instruction has a copy.
@@ -201,10 +243,14 @@ impl Dataset {
         u64::from(self.lanes) * u64::from(self.batch_rows)
     }
 
+    fn check_rows(&self) -> Result<()> {
+        ensure!(self.rows() < 1 << 62 && self.batches() > 0, "{} rows make no batch", self.rows());
+        Ok(())
+    }
+
     fn check(&self) -> Result<()> {
         ensure!(self.whole_batch() > 0, "a batch needs at least one row in each of at least one lane");
         ensure!(self.window_rows >= self.batch_rows, "a window must hold a lane's batch");
-        ensure!(self.rows() < 1 << 62 && self.batches() > 0, "{} rows make no batch", self.rows());
         ensure!(!self.columns.is_empty(), "it needs at least one column");
         for Column { name, dtype, cell, reading, default } in &self.columns {
             let most = if *dtype == DType::I32 { 1 << 31 } else { 1 << 63 };
@@ -234,8 +280,18 @@ impl ReadBatch {
         ensure!(position >= 0, "a position cannot be {position}");
         ensure!((0..i64::from(self.dataset.lanes)).contains(&lane), "there is no lane {lane}");
         ensure!(rest.iter().all(|chosen| chosen.dtype() == DType::I64), "files are chosen by int64 words");
-        let chosen = rest.first().map(|chosen| chosen.values::<i64>());
-        Ok(BatchAddress { position: position as u64, lane: lane as u32, chosen })
+        let position = position as u64;
+        let (files, next) = match rest.first().map(|words| words.values::<i64>()) {
+            None => (Files::All, None),
+            Some(queue) if self.dataset.files.is_empty() => {
+                let mut segments = Segment::all(queue).skip_while(|it| it.end <= position);
+                let own = segments.next().filter(|it| it.first <= position);
+                let absent = || TensorError::Invalid(format!("no file that was taken has batch {position}"));
+                (Files::Segment(own.ok_or_else(absent)?), segments.next())
+            }
+            Some(bits) => (Files::Chosen(bits), None),
+        };
+        Ok(BatchAddress { position, lane: lane as u32, files, next })
     }
 }
 
@@ -248,6 +304,9 @@ impl Operation for ReadBatch {
         inputs.take_shape(&[None, None])?;
         let dataset = &self.dataset;
         dataset.check()?;
+        if !(chooses && dataset.files.is_empty()) {
+            dataset.check_rows()?;
+        }
         let is_even = if chooses { dataset.drop_remainder } else { dataset.is_even() };
         let rows = if is_even { Dim::Known(dataset.batch_rows as usize) } else { Dim::Unknown };
         let types = dataset.columns.iter().flat_map(|&Column { dtype, cell, .. }| match cell {

@@ -46,7 +46,8 @@ pub use self::binary::Binary;
 pub use self::choose::Choose;
 pub use self::control::{Body, Cond, Execution, Progress, Rehearsal, Scan, While};
 pub use self::data::{
-    BatchAddress, Cell, Column, DataFile, Dataset, IdForm, Padding, ReadBatch, Reading, Sequence,
+    BatchAddress, Cell, Column, DataFile, Dataset, Files, IdForm, Padding, ReadBatch, Reading, Segment,
+    Sequence,
 };
 pub use self::finite::CheckFinite;
 pub use self::fused::{

@@ -1,0 +1,374 @@
+"""Decides what becomes of each file that lands in a followed folder. It plans records, and commits none.
+
+Rule: a file is trained on once, or is passed over because its rows have been, or is named in an error.
+"""
+
+from __future__ import annotations
+
+import heapq
+import json
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+from stepwise import _core
+from stepwise.data import listing, survey, tables
+from stepwise.data.columns import Column
+from stepwise.data.evidence import Evidence, sampled_among
+from stepwise.data.ledger import hash_of, kind_in
+from stepwise.data.listing import BadFiles, Place
+from stepwise.data.passes import SAY_WHAT_WAS_READ, Refusal, with_meanings
+from stepwise.data.survey import File, Survey
+from stepwise.data.taken import Log, Record
+
+SURVEYED_AHEAD = 256
+"""A loop that follows a folder reads the footers of so many files before their turn."""
+SEGMENT_BYTES = 12 << 10
+"""Files join a segment until their entries take this much of the queue."""
+LINGER_SECONDS = 0.5
+"""Followed files that would not fill a batch wait this long for others."""
+GRACE_SECONDS = 2.0
+"""A followed file that seems to be a copy, or to replace others, is given so long to turn out to be moved."""
+LONGEST_RETRY_SECONDS = 1.0
+"""A followed file with no footer is opened again this often at least."""
+_ENTRY_BYTES = 64
+"""What a file takes in the queue beside its name."""
+
+
+class Terms(NamedTuple):
+    """A followed dataset as the program has made it."""
+
+    place: Place
+    columns: Mapping[str, Column]
+    batch_size: int
+    lanes: int
+    window: int
+    files_expire: bool
+    plain_files: bool
+    check: Callable[[Survey], None]
+    """Refuses meanings that other datasets, or the model's sources, have otherwise."""
+
+
+class Whole(NamedTuple):
+    file: File
+    """As a `Record` has it."""
+    surveyed: dict[str, Any]
+
+
+class _Doubt(NamedTuple):
+    """A file that cannot be taken as it is."""
+
+    since: float
+    tried: float
+    limit: float
+    reason: str
+    stamp: int | None
+
+
+def survey_each(
+    place: Place, names: Sequence[str], columns: Mapping[str, Column]
+) -> list[Whole | str | None]:
+    """For each file, its footer; or why it has none; or None if it is not Parquet."""
+    wanted = json.dumps([kind._encode(name) for name, kind in columns.items()])
+    found: list[Whole | str | None] = []
+    for landed in json.loads(place.reader.survey_each(place.folder, names, wanted)):
+        if landed == "other" or "unreadable" in landed:
+            found.append(None if landed == "other" else landed["unreadable"])
+            continue
+        surveyed, ends = landed["whole"]
+        file = File(**surveyed["file"], digest=None)
+        partitions = [it for it in f"{place.folder}/{file.name}".split("/")[:-1] if "=" in it]
+        found.append(Whole(file._replace(digest=hash_of([partitions, file.footer, ends])), surveyed))
+    return found
+
+
+class Known:
+    """What some records add up to."""
+
+    def __init__(self, records: Iterable[Record]) -> None:
+        self.files: dict[str, File] = {}
+        self.names: dict[int | None, str] = {}
+        """Where the file with each digest was last."""
+        self.digests: list[int | None] = []
+        """Those, in the order in which they were taken."""
+        self.excused: set[str] = set()
+        self.meanings: dict[int, int] = {}
+        for record in records:
+            self.add(record)
+
+    def add(self, record: Record) -> None:
+        self.excused.update(record.excused)
+        self.meanings.update(record.meanings)
+        for file in record.files:
+            self.files[file.name] = file
+            self.excused.discard(file.name)
+            if file.rows:
+                self.digests += [file.digest] * (file.digest not in self.names)
+                self.names[file.digest] = file.name
+
+    def is_expected(self, name: str) -> bool:
+        """Whether a file with rows should be there."""
+        return name in self.files and self.files[name].rows > 0 and name not in self.excused
+
+    def segment(self, terms: Terms, first: int, group: Sequence[Whole]) -> tuple[Record, Survey]:
+        """The record of these files, if their columns suit. Raises `BadFiles` or `Refusal`."""
+        seen = {name for name, it in terms.columns.items() if self._has_meaning(name, it)}
+        found = survey.settle(terms.place, {it.file.name: it.surveyed for it in group}, terms.columns, seen)
+        terms.check(found)
+        meanings = (
+            with_meanings(self.meanings, found, True, group[0].file.name).items() - self.meanings.items()
+        )
+        batches = -(-sum(it.file.rows for it in group) // terms.batch_size)
+        return Record(first, batches, tuple(it.file for it in group), meanings=tuple(sorted(meanings))), found
+
+    def _has_meaning(self, name: str, column: Column) -> bool:
+        return kind_in(self.meanings, ((column.source or name).lower(), survey.role_of(column))) is not None
+
+
+class Landings:
+    """Each call may raise `TimeoutError` or `Unavailable`, and be made again. Any other error is final."""
+
+    def __init__(self, terms: Terms, log: Log, patience: float) -> None:
+        self.log = log
+        """What has been committed, and then what has been planned."""
+        self._terms, self._patience, self._known = terms, patience, Known(log.records)
+        self._watch = _core.Watch(terms.place.reader, terms.place.folder)
+        self._evidence = Evidence(terms.columns)
+        self._marks: set[str] = set()
+        """Names that show a table's log."""
+        self._unchecked: list[tuple[str, int | None]] | None = None
+        self._has_checked_above = False
+        self._stamps: dict[str, int] = {}
+        """The files that are to be surveyed, with the stamps that they were last seen with."""
+        self._settling: list[str] = []
+        """Those that were seen at the last look. A copy may set its file's time after it has written it."""
+        self._waiting: list[tuple[list[str | int], str]] = []
+        """The others, as a heap."""
+        self._doubts: dict[str, _Doubt] = {}
+        self._ready: dict[str, tuple[Whole, float]] = {}
+        """The new files, in order, and when each was found to be so."""
+        self._ready_names: dict[int | None, str] = {}
+        self._passed: list[tuple[File, str | None]] = []
+        """Files to pass over, each with the name that it has left."""
+        self._gone: dict[str, float] = {}
+        self.landed_at = time.monotonic()
+        """When a file was last seen to come or change."""
+
+    def look(self) -> None:
+        """Takes in what has changed in the folder."""
+        for name in self._settling:
+            heapq.heappush(self._waiting, (survey.naturally(name), name))
+        self._settling, now = [], time.monotonic()
+        if self._unchecked is None:
+            self._unchecked, is_all = self._watch.look()
+            if is_all:
+                present, known = dict(self._unchecked), (*self._known.files, *self._ready, *self._doubts)
+                self._unchecked += [(it, None) for it in known if it not in present]
+        self._refuse_tables([name for name, stamp in self._unchecked if stamp is not None])
+        changes, self._unchecked = self._unchecked, None
+        for name, stamp in changes:
+            self._note(name, stamp, now)
+        due = [name for name, it in self._doubts.items() if now - it.tried >= _retry_after(it)]
+        self._survey(due[:SURVEYED_AHEAD])
+
+    def plan(self, linger: float = LINGER_SECONDS) -> bool:
+        """Adds a record to the log, if there is any to add."""
+        # Any of the files that wait may be one that has gone.
+        while self._waiting and not self._passed and (len(self._ready) < SURVEYED_AHEAD // 2 or self._gone):
+            batch = [heapq.heappop(self._waiting) for _ in range(min(SURVEYED_AHEAD, len(self._waiting)))]
+            try:
+                self._survey([name for name in dict.fromkeys(it[1] for it in batch) if name in self._stamps])
+            except TimeoutError:
+                self._settling += (it[1] for it in batch)
+                raise
+        if (record := self._passing() or self._segment(linger)) is not None:
+            self._known.add(record)
+            self.log.append(record)
+        return record is not None
+
+    def leftovers(self) -> list[str] | None:
+        """Why each file that is left cannot be taken; or None if some still may be, as things are."""
+        is_pressing = any(it.limit <= GRACE_SECONDS for it in self._doubts.values())
+        rows = sum(it.file.rows for it, _ in self._ready.values())
+        if self._stamps or self._passed or is_pressing or rows >= self._terms.lanes:
+            return None
+        few = f"it has too few rows to give one to each of {self._terms.lanes} replicas"
+        reasons = {it: few for it in self._ready} | {name: it.reason for name, it in self._doubts.items()}
+        return [f"{self._terms.place.folder}/{name}: {reason}" for name, reason in reasons.items()]
+
+    def _refuse_tables(self, names: list[str]) -> None:
+        place = self._terms.place
+        self._marks = {*filter(tables.is_of_log, (f"/{it}" for it in names)), *list(self._marks)[:16]}
+        new = [it for it in names if it not in self._known.files and listing.is_wanted(place, it)]
+        if new or self._marks or not self._has_checked_above:
+            listing.refuse_tables(
+                place,
+                new,
+                {*names, *(it[1:] for it in self._marks)},
+                self._terms.plain_files,
+                is_first=not self._has_checked_above,
+            )
+        self._has_checked_above = True
+
+    def _note(self, name: str, stamp: int | None, now: float) -> None:
+        place, known = self._terms.place, self._known.files.get(name)
+        if place.bucket and name.endswith(".parquet/"):
+            # It may be a folder, or else a failed upload, which has no rows to leave out.
+            return
+        is_known = known is not None and known.stamp == stamp and name not in self._known.excused
+        if is_known or stamp is None:
+            self._stamps.pop(name, None)
+            self._gone.pop(name, None)
+            self._doubts.pop(name, None)
+            self._unready(name)
+            if stamp is None and self._known.is_expected(name) and not self._terms.files_expire:
+                self._gone[name] = now
+        elif listing.is_wanted(place, name):
+            if name in self._ready and self._ready[name][0].file.stamp == stamp:
+                return
+            self._gone.pop(name, None)
+            self._doubts.pop(name, None)
+            self._unready(name)
+            self._stamps[name], self.landed_at = stamp, now
+            if place.bucket:
+                heapq.heappush(self._waiting, (survey.naturally(name), name))
+            else:
+                self._settling.append(name)
+
+    def _unready(self, name: str) -> None:
+        if (ready := self._ready.pop(name, None)) is not None:
+            del self._ready_names[ready[0].file.digest]
+
+    def _survey(self, names: list[str]) -> None:
+        place = self._terms.place
+        for name, found in zip(
+            names, survey_each(place, names, self._terms.columns) if names else (), strict=True
+        ):
+            if isinstance(found, Whole) and (place.bucket or found.file.stamp == self._stamp_of(name)):
+                self._judge(found)
+            elif isinstance(found, Whole):
+                self._stamps[name] = found.file.stamp
+                self._settling.append(name)
+                self._doubts.pop(name, None)
+                continue
+            elif isinstance(found, str):
+                self._doubt(name, found, self._patience)
+            elif not survey.holds_no_rows(name):
+                is_begun = not place.bucket and listing.is_shorter(f"{place.folder}/{name}", 4)
+                self._doubt(name, survey.NOT_PARQUET, self._patience if is_begun else GRACE_SECONDS)
+            self._stamps.pop(name, None)
+
+    def _stamp_of(self, name: str) -> int | None:
+        return self._doubts[name].stamp if name in self._doubts else self._stamps.get(name)
+
+    def _judge(self, whole: Whole) -> None:
+        file, known = whole.file, self._known
+        name, twin = file.name, self._ready_names.get(file.digest) or known.names.get(file.digest)
+        if name in known.files and known.files[name].digest == file.digest:
+            has_moved_back = name in known.excused and twin is not None and not self._is_there(twin)
+            self._pass_over(file, twin if has_moved_back else None)
+        elif known.is_expected(name):
+            reason = (
+                f"it has been rewritten since it was taken, so its rows may not be new. {SAY_WHAT_WAS_READ}"
+            )
+            self._doubt(name, reason, GRACE_SECONDS)
+        elif not file.rows:
+            self._pass_over(file, None)
+        elif twin is not None and self._is_there(twin):
+            self._doubt(
+                name,
+                f"it is a copy of {twin}. Delete it, or name it in the dataset's resume(session, "
+                "already_read=[...]). To train on both, give it to the dataset's take(session, [...])",
+                GRACE_SECONDS,
+            )
+        elif file.digest in known.names:
+            self._pass_over(file, twin)
+        else:
+            self._unready(twin or name)
+            self._doubts.pop(name, None)
+            self._ready[name], self._ready_names[file.digest] = (whole, time.monotonic()), name
+
+    def _is_there(self, name: str) -> bool:
+        place = self._terms.place
+        return name not in self._known.excused and tables.is_readable(place.reader, place.folder, name)
+
+    def _pass_over(self, file: File, left: str | None) -> None:
+        self._doubts.pop(file.name, None)
+        self._gone.pop(left or file.name, None)
+        if left or self._known.files.get(file.name) != file or file.name in self._known.excused:
+            self._passed.append((file, left))
+
+    def _doubt(self, name: str, reason: str, limit: float) -> None:
+        now, last = time.monotonic(), self._doubts.get(name)
+        since = last.since if last and last.limit == limit else now
+        if now - since >= limit:
+            waited = f", and it has not changed for {now - since:.0f} s. Mend or delete it" * (
+                limit > GRACE_SECONDS
+            )
+            raise BadFiles(f"{self._terms.place.folder}/{name}: {reason}{waited}")
+        self._doubts[name] = _Doubt(since, now, limit, reason, self._stamp_of(name))
+
+    def _passing(self) -> Record | None:
+        some, self._passed = self._passed[:SURVEYED_AHEAD], self._passed[SURVEYED_AHEAD:]
+        left = tuple(name for _, name in some if name)
+        for name in left:
+            self._gone.pop(name, None)
+        return Record(self.log.end(), 0, tuple(file for file, _ in some), left) if some else None
+
+    def _segment(self, linger: float) -> Record | None:
+        if not self._ready:
+            return None
+        terms, now, group = self._terms, time.monotonic(), list(self._group())
+        if self._gone:
+            if (
+                self._stamps
+                or now - max(min(self._gone.values()), self._ready[group[0].file.name][1]) < GRACE_SECONDS
+            ):
+                return None
+            raise Refusal(
+                f"has new files such as {group[0].file.name} while {len(self._gone)} that it has taken are "
+                f"gone, such as {min(self._gone)}, so they may be a compaction of those. "
+                f"{SAY_WHAT_WAS_READ}. If old files are only deleted, and never merged into others, pass "
+                "files_expire=True"
+            )
+        rows, is_all = sum(it.file.rows for it in group), len(group) == len(self._ready)
+        is_early = rows < terms.batch_size and now - self._ready[group[0].file.name][1] < linger
+        if is_all and (rows < terms.lanes or is_early):
+            return None
+        record, found = self._known.segment(terms, self.log.end(), group)
+        if not terms.files_expire:
+            self._refuse_copied_rows(record, found)
+        for whole in group:
+            self._unready(whole.file.name)
+        return record
+
+    def _refuse_copied_rows(self, segment: Record, found: Survey) -> None:
+        known = self._known
+        wanted = [known.digests[at] for at in sampled_among(len(known.digests))]
+        lacking = [known.names[it] for it in wanted if self._evidence.lacks(it)]
+        surveyed = survey_each(self._terms.place, lacking, {}) if lacking else []
+        unsampled = [it.file for it in surveyed if isinstance(it, Whole) and it.file.digest in wanted]
+        if copy := self._evidence.find_copy(found, segment.files, wanted, unsampled):
+            other = self._ready_names.get(copy[1]) or known.names[copy[1]]
+            raise Refusal(
+                f"has a new file, {copy[0].name}, with rows of {other}, as after a compaction. "
+                f"{SAY_WHAT_WAS_READ}. If files may repeat rows, and are never merged, pass files_expire=True"
+            )
+
+    def _group(self) -> Iterator[Whole]:
+        """The next files, as far as each replica has them in one window.
+
+        So the first batch reads them all, and a bad one fails it before any of the others is trained on.
+        """
+        terms, rows, size = self._terms, 0, 0
+        for whole, _ in self._ready.values():
+            size += len(json.dumps(whole.file.name)) + _ENTRY_BYTES
+            is_full = rows + whole.file.rows > terms.lanes * terms.window and rows >= terms.lanes
+            if rows and (is_full or size > SEGMENT_BYTES):
+                return
+            rows += whole.file.rows
+            yield whole
+
+
+def _retry_after(doubt: _Doubt) -> float:
+    return min(doubt.tried - doubt.since, LONGEST_RETRY_SECONDS)
