@@ -18,6 +18,7 @@ __all__ = [
     "Step",
     "Stop",
     "UploadLink",
+    "Watch",
     "__version__",
     "apply_delta",
     "export_checkpoint",

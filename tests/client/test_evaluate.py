@@ -4,6 +4,7 @@ import itertools
 import os
 import signal
 import threading
+import warnings
 
 import numpy as np
 import pyarrow as pa
@@ -294,7 +295,7 @@ def test_a_loop_that_evaluates_in_its_callback_outlasts_a_rollback_in_the_middle
             if index % 4 == 3:
                 losses[index] = sw.evaluate(model.score, model, [LogLoss()], in_flight=2)["log_loss"]
 
-        with pytest.warns(RuntimeWarning, match="also undid"):
+        with warnings.catch_warnings(action="error", category=RuntimeWarning):
             assert sw.fit(model.train, 8, 1, on_result=on_result).losses
         assert losses == pytest.approx({3: model.expected(4), 7: model.expected(8)})
 

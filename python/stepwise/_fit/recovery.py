@@ -27,6 +27,7 @@ from stepwise._fit.submitter import Acknowledged, Refused, Submitter
 from stepwise._graph.graph import Graph
 from stepwise._ops.elementwise import check
 from stepwise._session.claims import is_claim
+from stepwise._session.evaluations import only_reads
 from stepwise._session.outline import Numbers, Outline
 from stepwise._session.step import CompiledStep
 from stepwise.errors import (
@@ -99,8 +100,10 @@ class Recovery:
         )
 
     def _warn_of_others(self, loss: Loss) -> None:
-        """The loop needs none of these steps, but the program may."""
-        if others := sum(not is_own(key, self.prefix) and not is_claim(key) for key in loss.keys):
+        """The loop needs none of these steps, but the program may. A score has left nothing to undo."""
+        if others := sum(
+            not (is_own(key, self.prefix) or is_claim(key) or only_reads(key)) for key in loss.keys
+        ):
             message = f"a rollback also undid {others} steps that are not this loop's"
             if not loss.exact:
                 message += ", and perhaps later ones that the masters have no record of"

@@ -118,6 +118,13 @@ def parser() -> argparse.ArgumentParser:
     add("--owners-on", choices=["replicas", "idle", "holders"], help="the machines that those are")
     add("--cover", choices=["none", "pairs", "backups"], help="what repeats a late machine's replicas")
     add("--users", type=COUNT, metavar="N", help="in the crowd, or clients in the swarm; default %(default)s")
+    add(
+        "--old-files",
+        type=COUNT,
+        metavar="N",
+        help="that online reads before it is timed; default %(default)s",
+    )
+    add("--rate", type=COUNT, metavar="N", help="examples that land for online a second; default %(default)s")
     add("--hostile", action="store_true", help="add users to the crowd who attack the cluster in nine ways")
     add("--attacks", nargs="+", choices=ATTACKS, metavar="NAME", help="only these of them: %(choices)s")
 

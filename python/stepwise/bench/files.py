@@ -80,9 +80,15 @@ class ClickFiles:
 
 
 def write_examples(path: Path, examples: Mapping[str, Values]) -> None:
+    table = as_table(examples)
+    import pyarrow.parquet as pq
+
+    pq.write_table(table, path, row_group_size=ROW_GROUP_ROWS)
+
+
+def as_table(examples: Mapping[str, Values]) -> Any:
     try:
         import pyarrow as pa
-        import pyarrow.parquet as pq
     except ImportError:
         raise sw.InvalidRequest("writing the input needs pyarrow: install `stepwise[bench]`") from None
 
@@ -93,5 +99,4 @@ def write_examples(path: Path, examples: Mapping[str, Values]) -> None:
             pa.FixedSizeListArray.from_arrays(values.ravel(), values[0].size) if values.ndim > 1 else values
         )
 
-    table = pa.table({name: column(values) for name, values in examples.items()})
-    pq.write_table(table, path, row_group_size=ROW_GROUP_ROWS)
+    return pa.table({name: column(values) for name, values in examples.items()})

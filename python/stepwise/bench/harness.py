@@ -20,6 +20,7 @@ from stepwise.bench.kernels import kernels
 from stepwise.bench.larkspur import gangs, heavy, larkspur, solo
 from stepwise.bench.nightly import nightly
 from stepwise.bench.null import null
+from stepwise.bench.online import online
 from stepwise.bench.options import Options
 from stepwise.bench.site import Site, open_site
 from stepwise.bench.small_steps import jobs, sparse, subsets
@@ -43,6 +44,7 @@ STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {
     "checkpoints": checkpoints,
     "bulk": bulk,
     "nightly": nightly,
+    "online": online,
     "crowd": crowd,
     "swarm": swarm,
     "executor": executor,

@@ -60,6 +60,8 @@ class Options:
     owners_on: str | None = None
     cover: str | None = None
     users: int = 60
+    old_files: int = 100
+    rate: int = 96_000
     hostile: bool = False
     attacks: list[str] | None = None
 
