@@ -1,7 +1,7 @@
 //! Reads and steps that only read: what they cost, and what they wait for.
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Reply, Request, Submit};
+use stepwise_protocol::client::{CallId, CompiledId, Reply, Request, Submit};
 use stepwise_protocol::control::Chore;
 use stepwise_protocol::parcel::Layout;
 use stepwise_protocol::step::Launch;
@@ -141,9 +141,50 @@ fn a_score_reads_the_last_committed_step_and_waits_for_no_writer() {
 }
 
 /// The session's second compiled step.
-pub(super) fn second_step(key: &str) -> Request {
+fn second_step(key: &str) -> Request {
     let Request::Submit(submit) = step(key, 1, 0) else { unreachable!() };
     Request::Submit(Submit { compiled: CompiledId(1), ..submit })
+}
+
+/// Launches a reader on the newest versions, by putting it behind a write of its own session's, which then commits.
+pub(super) fn follow(world: &mut World, reader: &mut Client) -> (CallId, Launch) {
+    world.call(reader, Request::Compile(CompiledId(1), Box::new(adding_to("own")), Placer::Cost)).unwrap();
+    let calls = [world.send(reader, second_step("own")), world.submit(reader, "reader")];
+    let [own, read] = world.take_launches().try_into().unwrap();
+    world.stage(&own);
+    world.wait(reader, calls[0]).unwrap();
+    (calls[1], read)
+}
+
+/// How a step stands to another session's write of `v` that is running.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Behind {
+    Writer,
+    Follower,
+    ReaderAhead,
+}
+
+impl Behind {
+    pub const ALL: [Self; 3] = [Self::Writer, Self::Follower, Self::ReaderAhead];
+
+    pub fn client(self, world: &mut World) -> Client {
+        client_of(world, "w", None, if self == Self::Writer { adding_to("v") } else { reading_v() })
+    }
+
+    /// Launches are held, and all earlier ones have been taken.
+    pub fn launch(self, world: &mut World, client: &mut Client) -> (CallId, Launch) {
+        if self == Self::Follower {
+            return follow(world, client);
+        }
+        let call = world.submit(client, "behind");
+        let [launch] = world.take_launches().try_into().unwrap();
+        (call, launch)
+    }
+
+    /// How many steps commit on the way to its launch.
+    pub fn own_steps(self) -> u64 {
+        u64::from(self == Self::Follower)
+    }
 }
 
 #[test]

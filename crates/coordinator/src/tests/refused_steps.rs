@@ -7,6 +7,7 @@ use stepwise_protocol::client::{CallId, CompiledId, Error, Reply, Request, Submi
 use stepwise_protocol::control::Report;
 use stepwise_protocol::step::{Failure, Launch};
 
+use super::reads::Behind;
 use super::sharing::{adding_to, client_of, reading, reading_v};
 use super::world::{Client, PARAMETER, World, number, seconds, step};
 
@@ -83,25 +84,28 @@ fn nor_does_one_that_is_unavailable_or_is_cancelled_while_it_runs_or_is_planned(
 
 #[test]
 fn the_variable_stays_for_as_long_as_another_step_waits_for_it() {
-    for commits in [false, true] {
+    for (behind, commits) in Behind::ALL.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut world = World::new();
-        let (mut client, mut other) = (world.client("run"), client_of(&mut world, "w", None, adding_to("v")));
+        let (mut client, mut other) = (world.client("run"), behind.client(&mut world));
         world.call(&mut client, Request::DropVariable("v".into())).unwrap();
         world.take_launches();
         let bad = launch(&mut world, &mut client, "bad");
-        let (call, _) = launch(&mut world, &mut other, "behind");
+        let (call, first) = behind.launch(&mut world, &mut other);
         let made = world.ledger.workspaces.values().next().unwrap().metadata.next_variable;
         fail(&mut world, &client, bad);
         world.pass(seconds(1));
-        let again = world.take_launches().pop().unwrap();
+        let again = world.take_launches().pop();
+        assert_eq!(again.is_none(), behind == Behind::ReaderAhead);
+        assert!(has_v(&world), "{behind:?}");
         assert_eq!(world.ledger.workspaces.values().next().unwrap().metadata.next_variable, made);
+        let last = again.unwrap_or(first);
         if commits {
-            world.stage(&again);
-            assert_eq!(number(world.wait(&other, call)), Ok(1));
+            world.stage(&last);
+            assert_eq!(number(world.wait(&other, call)), Ok(1 + behind.own_steps()));
         } else {
-            fail(&mut world, &other, (call, again));
+            fail(&mut world, &other, (call, last));
         }
-        assert_eq!(has_v(&world), commits);
+        assert_eq!(has_v(&world), commits, "{behind:?}");
     }
 }
 

@@ -12,6 +12,7 @@ use stepwise_protocol::step::{Failure, Launch};
 use stepwise_tensor::{DType, Tensor};
 
 use super::health::{holders, millis};
+use super::reads::Behind;
 use super::sharing::{adding_to, client_of, reading, reading_v};
 use super::shortages::refuse;
 use super::world::{Client, PARAMETER, World, adding_with_copies, number, seconds};
@@ -318,14 +319,16 @@ fn a_failed_reader_makes_way_for_a_step_that_must_run_singly() {
 
 #[test]
 fn a_protected_step_need_not_be_ahead_of_a_cancelled_one_that_it_shares_nothing_with() {
-    for (variable, is_kept) in [("other", true), ("v", false)] {
+    for (behind, variable) in Behind::ALL.into_iter().flat_map(|it| [(it, "other"), (it, "v")]) {
+        let is_kept = variable == "other" || behind == Behind::ReaderAhead;
         let mut world = World::new();
         let mut pest = client_of(&mut world, "w", None, adding_to(variable));
-        let mut long = client_of(&mut world, "w", None, adding_to("v"));
+        let mut long = behind.client(&mut world);
         let mut bystander = client_of(&mut world, "w", None, adding_to("u"));
         world.take_launches();
         let ahead = world.submit(&mut pest, "ahead");
-        world.submit(&mut long, "long");
+        world.take_launches();
+        behind.launch(&mut world, &mut long);
         for key in ["a", "b"] {
             world.pass(seconds(5));
             let call = world.submit(&mut bystander, key);
@@ -335,27 +338,51 @@ fn a_protected_step_need_not_be_ahead_of_a_cancelled_one_that_it_shares_nothing_
         world.take_launches();
         world.call(&mut pest, Request::Cancel(ahead)).unwrap();
         world.pass(seconds(1));
-        assert_eq!(world.take_launches().is_empty(), is_kept);
+        assert_eq!(world.take_launches().is_empty(), is_kept, "{behind:?} {variable}");
     }
 }
 
 #[test]
 fn only_the_steps_that_use_an_aborted_write_start_again_and_their_sessions_keep_their_order() {
+    [Behind::Writer, Behind::Follower].into_iter().for_each(starts_again_after_an_aborted_write);
+}
+
+#[test]
+fn a_reader_that_has_gone_ahead_of_an_aborted_write_does_not_start_again() {
     let mut it = Neighbours::running(adding_to("u"), adding_to("v"));
     let (world, writer) = (&mut it.world, &mut it.reader);
-    let mut follower = client_of(world, "w", None, adding_to("v"));
+    let (mut reader, spoilt) = (Behind::ReaderAhead.client(world), world.submit(writer, "spoilt"));
+    let write = world.take_launches().remove(0);
+    let (call, read) = Behind::ReaderAhead.launch(world, &mut reader);
+    world.call(writer, Request::Cancel(spoilt)).unwrap();
+    assert!(world.has_aborted(write.key) && !world.has_aborted(read.key) && world.take_launches().is_empty());
+    world.stage(&read);
+    assert_eq!(number(world.wait(&reader, call)), Ok(1));
+}
+
+fn starts_again_after_an_aborted_write(behind: Behind) {
+    let mut it = Neighbours::running(adding_to("u"), adding_to("v"));
+    let (world, writer) = (&mut it.world, &mut it.reader);
+    let mut follower = behind.client(world);
     let calls = ["kept", "spoilt", "after"].map(|key| world.submit(writer, key));
-    let (read, pin) = (world.submit(&mut follower, "read"), world.send(&mut follower, Request::Pin));
-    let first = world.take_launches();
+    let mut first = world.take_launches();
+    let ((read, launch), pin) =
+        (behind.launch(world, &mut follower), world.send(&mut follower, Request::Pin));
+    first.push(launch);
     world.call(writer, Request::Cancel(calls[1])).unwrap();
     assert_eq!(Vec::from_iter(first.iter().map(|it| world.has_aborted(it.key))), [false, true, true, true]);
 
     let [after, again] = world.take_launches().try_into().unwrap();
-    assert_eq!([after.versions[0], again.versions[0]], [first[0].key.version(), after.key.version()]);
+    // A follower's own write has committed by now, so it goes ahead, and comes next in the order.
+    let (version, step) = match behind {
+        Behind::Writer => (after.key.version(), 3),
+        _ => (first[0].versions[0], 2),
+    };
+    assert_eq!([after.versions[0], again.versions[0]], [first[0].key.version(), version]);
     first.iter().for_each(|launch| world.stage(launch));
     assert_eq!([world.reply(writer, calls[2]), world.reply(&follower, pin)], [None, None]);
     [after, again].iter().for_each(|launch| world.stage(launch));
-    assert_eq!(number(world.wait(&follower, read)), Ok(3));
+    assert_eq!(number(world.wait(&follower, read)), Ok(step));
     assert!(world.wait(&follower, pin).is_ok() && !world.has_aborted(it.launch.key));
 }
 

@@ -1,23 +1,13 @@
 //! A call that waits behind others ends in time if they get nowhere, or if its own shards are gone.
 
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CallId, CompiledId, Error, Request, Submit};
+use stepwise_protocol::client::{CompiledId, Error, Request, Submit};
 use stepwise_tensor::Tensor;
 
 use super::apart;
-use crate::tests::reads::second_step;
+use crate::tests::reads::follow;
 use crate::tests::sharing::{adding_to, client_of, reading};
-use crate::tests::world::{Client, World, number, seconds};
-
-/// Launches a reader on the newest versions, by putting it behind a write of its own session's, which then commits.
-fn follow(world: &mut World, reader: &mut Client) -> CallId {
-    world.call(reader, Request::Compile(CompiledId(1), Box::new(adding_to("own")), Placer::Cost)).unwrap();
-    let calls = [world.send(reader, second_step("own")), world.submit(reader, "reader")];
-    let [own, _] = world.take_launches().try_into().unwrap();
-    world.stage(&own);
-    world.wait(reader, calls[0]).unwrap();
-    calls[1]
-}
+use crate::tests::world::{number, seconds};
 
 #[test]
 fn a_step_or_a_save_whose_shard_is_gone_fails_in_time_however_far_back_it_is() {
@@ -72,7 +62,7 @@ fn a_reader_that_goes_ahead_takes_no_number_until_a_write_commits() {
     let mut reader = client_of(&mut world, "w", None, reading(&["v", "far"]));
     let long = world.submit(&mut far, "long");
     let launched = world.take_launches();
-    let read = follow(&mut world, &mut reader);
+    let (read, _) = follow(&mut world, &mut reader);
     world.pass(seconds(1));
     let call = world.submit(&mut near, "behind");
     world.take_launches().iter().for_each(|launch| world.stage(launch));
