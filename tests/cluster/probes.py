@@ -2,8 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
-from signal import SIGKILL
+import random
+import threading
+from collections.abc import Iterator
+from signal import SIGCONT, SIGKILL, SIGSTOP
 from typing import Any
 
 import numpy as np
@@ -20,6 +24,29 @@ def pids(cluster: sw.LocalCluster) -> dict[str, int | None]:
 def send(cluster: sw.LocalCluster, name: str, signal: int) -> None:
     """A task's id is unknown until its machine has joined the leader."""
     signals.send(eventually(lambda: pids(cluster).get(name)), signal)
+
+
+@contextlib.contextmanager
+def stalling(cluster: sw.LocalCluster) -> Iterator[None]:
+    """Keeps stopping one agent after another of those with compute tasks, each too briefly to be suspected."""
+    machines = {it.machine for it in cluster.nodes("compute")}
+    agents, over = [it.pid for it in cluster.nodes("agent") if it.machine in machines], threading.Event()
+
+    def stall() -> None:
+        draw = random.Random(0)
+        while not over.wait(0.005):
+            agent = draw.choice(agents)
+            os.kill(agent, SIGSTOP)
+            over.wait(draw.uniform(0.002, 0.03))
+            os.kill(agent, SIGCONT)
+
+    thread = threading.Thread(target=stall)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
 
 
 def task_status(cluster: sw.LocalCluster, name: str) -> dict[str, Any]:

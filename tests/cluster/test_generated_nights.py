@@ -6,6 +6,7 @@ import random
 import numpy as np
 import pytest
 import table_oracle as oracle
+from probes import stalling
 
 import stepwise as sw
 
@@ -31,7 +32,8 @@ def cluster(request, tmp_path_factory):
 
 
 class Week:
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster, seed, placer="cost"):
+        self.placer = placer
         self.cluster, self.draw, self.name = cluster, random.Random(seed), f"week-{seed}"
         choose = self.draw.choice
         self.rules = {"admit_after": choose([1, 2, 3]), "evict_idle": [0, 1, 3, None][seed % 4]}
@@ -51,7 +53,7 @@ class Week:
         for optimizer, delay in (sw.optim.SGD(0.25, 0.5), self.delay), (sw.optim.Adagrad(0.5), 0):
             with sw.when(g.input("on", (), "bool")):
                 update = optimizer.minimize(-rows.sum(), delay=delay)
-            steps.append(self.session.compile(rows, update))
+            steps.append(self.session.compile(rows, update, placer=self.placer))
         return steps
 
     def join(self, *columns):
@@ -114,7 +116,21 @@ class Week:
 
 @pytest.mark.parametrize("seed", [*range(PLAIN_WEEKS), *range(PLAIN_WEEKS, 2 * PLAIN_WEEKS, 3)])
 def test_every_lookup_and_export_is_as_the_guides_say(cluster, tmp_path, seed):
-    week = Week(cluster, seed)
+    check_week(Week(cluster, seed), seed, tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(0, PLAIN_WEEKS, 3))
+def test_so_they_are_when_backups_repeat_the_work_of_machines_that_stall(tmp_path, seed):
+    cover, form = ["pairs", "backups"][seed % 2], ["direct", "striped", "flat", "nested"][seed // 6]
+    with sw.local(3, 6, machines=9) as cluster, stalling(cluster):
+        week = Week(cluster, seed, sw.Exchange(form=form, owners=2, machines="all", cover=cover))
+        week.replicas = 4
+        check_week(week, seed, tmp_path)
+        backups = [it for workspace in cluster.status()["workspaces"] for it in workspace["backups"]]
+        assert any(it["from_backups"] for it in backups)
+
+
+def check_week(week, seed, tmp_path):
     for number, event in enumerate([EVENTS[seed // 3 % len(EVENTS)], *week.draw.sample(EVENTS, 2), "end"]):
         week.night(number, runs=1 + (event == "rerun"))
         week.serve(tmp_path / str(number))

@@ -33,6 +33,7 @@ class Options:
     clients: int = option(6, "processes for each workspace of accounts and tickets")
     copies: int | None = option(None, "accounts, mixed and notices: 1 or 2; storms then move shards too", int)
     placer: str = option("cost", "for training; flat and nested give rows owners")
+    cover: str | None = option(None, "accounts: none, pairs or backups, to repeat late replicas", str)
     hostile: bool = option(False, "meanwhile, other users attack the cluster in nine ways")
     workspaces: int = option(3, "accounts: each is narrower than the one before")
     width: int = option(4, "accounts: the floats in a row")

@@ -72,6 +72,7 @@ def shapes(options: Options) -> list[Shape]:
             options.copies or 1,
             options.hot,
             options.placer,
+            options.cover,
         )
         for index in range(options.workspaces)
     ]

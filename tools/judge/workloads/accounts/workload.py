@@ -35,7 +35,14 @@ class Shape:
     hot: bool = False
     """Whether training keeps to one shard at a time."""
     placer: str = "cost"
-    """For the training step."""
+    cover: str | None = None
+    """Both are for the training step."""
+
+    def placer_in_use(self) -> str | sw.Exchange:
+        form = None if self.placer == "cost" else self.placer
+        return (
+            sw.Exchange(form=form, owners=2, machines="all", cover=self.cover) if self.cover else self.placer
+        )
 
     @property
     def rows(self) -> int:
@@ -92,7 +99,7 @@ class Steps:
                 sw.optim.Adagrad(0.05).minimize(loss),
                 stamps.scatter_assign(every_shard, sw.hash(stamped + token)),
             ],
-            placer=shape.placer,
+            placer=shape.placer_in_use(),
         )
         # Two rows, so most shards take no part and later steps may be served early.
         balances = accounts[ids]
