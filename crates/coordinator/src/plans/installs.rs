@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_planner::{Plan, Precedent};
-use stepwise_program::{MachineId, Program, TaskId};
+use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::client::Explanation;
 use stepwise_protocol::control::{Command, Install, InstalledPart};
 use stepwise_protocol::coverage::Probe;
@@ -149,10 +149,10 @@ impl PlanEntry {
     /// What installing its plan would take on the tasks.
     pub(super) fn programs(&self) -> Programs {
         let layout = self.layout.as_ref().expect("a step is laid out before it is installed");
-        let programs = layout.plan.machines.values().flat_map(|part| part.tasks.values());
-        let message_bytes = programs.clone().map(Program::message_bytes).max().unwrap_or(0);
-        let bytes = layout.tasks().zip(programs.map(Program::bytes)).collect();
-        Programs { step: self.compiled.fingerprint.0, bytes, message_bytes }
+        let message_bytes = layout.programs().map(|(_, program)| program.message_bytes()).max().unwrap_or(0);
+        let mut bytes = BTreeMap::new();
+        layout.programs().for_each(|(task, program)| *bytes.entry(task).or_default() += program.bytes());
+        Programs { step: self.compiled.fingerprint.0, bytes: bytes.into_iter().collect(), message_bytes }
     }
 
     /// Every installation has an id of its own, so no answer about an earlier one can be taken for its.

@@ -1,11 +1,12 @@
 //! A plan, and what it was made for.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stepwise_graph::{Sharding, Variable};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_planner::Plan;
-use stepwise_program::{Homes, MachineId, MachinePlan, Standbys, TaskId};
+use stepwise_program::{Homes, MachineId, MachinePlan, Program, Standbys, TaskId};
 use stepwise_protocol::{VariableId, WorkspaceId};
 
 use crate::context::Context;
@@ -33,9 +34,17 @@ pub(super) struct Layout {
 }
 
 impl Layout {
-    pub fn tasks(&self) -> impl Iterator<Item = TaskId> {
-        let machines = self.plan.machines.iter();
-        machines.flat_map(|(&machine, part)| part.tasks.keys().map(move |&index| TaskId { machine, index }))
+    /// Rule: a task that runs only a guest is in the plan too, since a new life of it would lack that program.
+    pub fn programs(&self) -> impl Iterator<Item = (TaskId, &Program)> {
+        self.plan.machines.iter().flat_map(|(&machine, own)| {
+            let programs = own.repeats.guests.values().chain([&**own]).flat_map(|part| &part.tasks);
+            programs.map(move |(&index, program)| (TaskId { machine, index }, program))
+        })
+    }
+
+    /// They ascend.
+    pub fn tasks(&self) -> impl Iterator<Item = TaskId> + use<> {
+        BTreeSet::from_iter(self.programs().map(|(task, _)| task)).into_iter()
     }
 
     /// Has shards leave the room that its steps need.

@@ -133,7 +133,8 @@ fn view(cx: &Context, entry: &PlanEntry) -> Option<PlanView> {
 fn nodes_by_tasks(layout: &Layout) -> BTreeMap<Vec<TaskId>, Vec<NodeId>> {
     let mut tasks_of: BTreeMap<NodeId, Vec<TaskId>> = BTreeMap::new();
     for task in layout.tasks() {
-        let instructions = &layout.plan.machines[&task.machine].tasks[&task.index].instructions;
+        let own = layout.plan.machines[&task.machine].tasks.get(&task.index);
+        let instructions = own.map_or(&[][..], |program| &program.instructions);
         for instruction in instructions.iter().filter(|it| matches!(it.action, Action::Compute(_))) {
             let tasks = tasks_of.entry(instruction.node).or_default();
             if tasks.last() != Some(&task) {
