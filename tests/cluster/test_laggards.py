@@ -120,7 +120,8 @@ def test_steps_and_saves_go_on_beside_a_frozen_machine_and_it_wakes_to_the_same_
             job.until(
                 lambda: not all(task["up"] for task in job.machine(victim)["tasks"]) or "agent" not in roles
             )
-        job.until(lambda: job.machine(victim)["up"] and job.machine(victim)["in_use"])
+        # Pairs leave one of the machines idle, since the root has no twin.
+        job.until(lambda: (it := job.machine(victim))["up"] and (it["in_use"] or cover == "pairs"))
         job.run(100)
         assert job.workspace()["epoch"] == epoch
 
