@@ -28,7 +28,7 @@ def send(cluster: sw.LocalCluster, name: str, signal: int) -> None:
 
 @contextlib.contextmanager
 def stalling(cluster: sw.LocalCluster) -> Iterator[None]:
-    """Keeps stopping one agent after another of those with compute tasks, each too briefly to be suspected."""
+    """Keeps stopping one compute machine's agent or another, each too briefly to be suspected."""
     machines = {it.machine for it in cluster.nodes("compute")}
     agents, over = [it.pid for it in cluster.nodes("agent") if it.machine in machines], threading.Event()
 
