@@ -8,7 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 use stepwise_encoding::layout::Layouts;
-use stepwise_encoding::{Encoding, FIRST_TAGGED_LOG_VERSION};
+use stepwise_encoding::{Encoding, FIRST_TAGGED_LOG_VERSION, log};
 
 use crate::Machine;
 use crate::types::Batch;
@@ -64,7 +64,7 @@ impl Format {
 pub(crate) fn encode_state<M: Machine>(state: &M, expected_bytes: usize) -> io::Result<Bytes> {
     let mut bytes = Vec::with_capacity(2 * expected_bytes);
     bytes.extend(state.version().to_le_bytes());
-    Encoding::Tagged.write(state, &mut bytes).map_err(io::Error::other)?;
+    log::writing(state.version(), || Encoding::Tagged.write(state, &mut bytes)).map_err(io::Error::other)?;
     Ok(bytes.into())
 }
 
@@ -74,8 +74,12 @@ pub(crate) fn version_of(state: &[u8]) -> io::Result<u16> {
 }
 
 /// Adds a record to those of a batch.
-pub(crate) fn append_record<M: Machine>(record: &M::Record, records: &mut Vec<u8>) -> io::Result<()> {
-    Encoding::Tagged.write(record, records).map_err(io::Error::other)
+pub(crate) fn append_record<M: Machine>(
+    record: &M::Record,
+    version: u16,
+    records: &mut Vec<u8>,
+) -> io::Result<()> {
+    log::writing(version, || Encoding::Tagged.write(record, records)).map_err(io::Error::other)
 }
 
 /// The state after a snapshot and some batches, all of [`COMPACT_VERSION`].

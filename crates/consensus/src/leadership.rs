@@ -120,8 +120,9 @@ async fn write_all<M: Machine>(
     loop {
         let (mut count, mut records) = (0, Vec::new());
         let mut next = Some(proposed.recv().await?);
+        let version = incarnation.replica.version();
         while let Some(record) = next {
-            append_record::<M>(&record, &mut records).ok()?;
+            append_record::<M>(&record, version, &mut records).ok()?;
             count += 1;
             next = if records.len() < BATCH_BYTES { proposed.try_recv().ok() } else { None };
         }

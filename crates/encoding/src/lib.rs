@@ -7,6 +7,7 @@
 mod compact;
 pub mod golden;
 pub mod layout;
+pub mod log;
 mod samples;
 mod tagged;
 #[cfg(test)]

@@ -8,8 +8,9 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use stepwise_protocol::StepNumber;
 use stepwise_protocol::coverage::count_work;
 use stepwise_protocol::lost_steps::{LostSeries, LostStretch, join_key, split_key};
@@ -17,8 +18,11 @@ use twox_hash::XxHash3_128;
 
 use super::stretch::{Request, RunId, Stretch};
 
+/// The first version of the log in which a stretch's lines are one string of bytes, and not a list of numbers.
+const LINES_AS_BYTES: u16 = 13;
+
 /// A [`Stretch`] in a compact form, in which keys that count upwards take little room.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "Unindexed")]
 pub struct Packed {
     /// The number of its first step.
@@ -28,19 +32,20 @@ pub struct Packed {
     /// How many steps it has.
     pub steps: usize,
     /// A [`Line`] for each step.
-    lines: Box<[u8]>,
+    lines: Bytes,
     /// Every master works these out as the stretch arrives, so that a new leader need not go through the steps.
-    #[serde(skip)]
     series: Box<[Series]>,
 }
 
-/// A [`Packed`] as it is serialized.
-#[derive(Deserialize)]
+/// A [`Packed`] as it is serialized. Its lines are in one of two fields.
+#[derive(Serialize, Deserialize)]
 struct Unindexed {
     first: StepNumber,
     previous: StepNumber,
     steps: usize,
     lines: Box<[u8]>,
+    #[serde(default)]
+    line_bytes: Bytes,
 }
 
 /// Keys of one run and stem with consecutive numbers, whose steps are in one stretch and in the same order.
@@ -96,10 +101,24 @@ impl Series {
     }
 }
 
+impl Serialize for Packed {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (lines, line_bytes) = match stepwise_encoding::log::version() >= LINES_AS_BYTES {
+            true => (Box::default(), self.lines.clone()),
+            false => (self.lines[..].into(), Bytes::new()),
+        };
+        Unindexed { first: self.first, previous: self.previous, steps: self.steps, lines, line_bytes }
+            .serialize(serializer)
+    }
+}
+
 impl TryFrom<Unindexed> for Packed {
     type Error = &'static str;
 
-    fn try_from(Unindexed { first, previous, steps, lines }: Unindexed) -> Result<Self, Self::Error> {
+    fn try_from(
+        Unindexed { first, previous, steps, lines, line_bytes }: Unindexed,
+    ) -> Result<Self, Self::Error> {
+        let lines = if lines.is_empty() { line_bytes } else { lines.into() };
         let packed = Self { first, previous, steps, lines, series: Box::default() };
         let series = packed.find_series(0..steps, &BTreeSet::new());
         if series.iter().map(|series| series.keys as usize).sum::<usize>() != steps {
@@ -126,9 +145,15 @@ impl Packed {
             stems.insert(name, (index, number, work));
         }
         count_work(requests.len());
-        Unindexed { first: *first, previous: *previous, steps: requests.len(), lines: lines.into() }
-            .try_into()
-            .expect("it was packed here")
+        Unindexed {
+            first: *first,
+            previous: *previous,
+            steps: requests.len(),
+            lines: lines.into(),
+            line_bytes: Bytes::new(),
+        }
+        .try_into()
+        .expect("it was packed here")
     }
 
     /// What it takes beyond the number and the hash of work that even a counting key needs.
@@ -259,8 +284,28 @@ impl Packed {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+    use stepwise_encoding::{Encoding, log};
 
     use super::*;
+
+    #[test]
+    fn its_lines_are_one_string_only_once_every_master_reads_that() {
+        #[derive(Deserialize)]
+        struct Before {
+            lines: Vec<u8>,
+        }
+        let request = |at: u8| Request { run: RunId(0), key: at.to_string().into(), work: [200 + at; 16] };
+        let packed = Packed::new(&Stretch {
+            first: StepNumber(1),
+            previous: StepNumber(0),
+            requests: (0..50).map(request).collect(),
+        });
+        let [old, new] = [LINES_AS_BYTES - 1, LINES_AS_BYTES]
+            .map(|it| log::writing(it, || Encoding::Tagged.to_vec(&packed)));
+        assert_eq!(Encoding::Tagged.read::<Before>(&old).unwrap().lines, packed.lines);
+        assert!(new.len() < packed.lines.len() + 64);
+        assert!([old, new].iter().all(|it| Encoding::Tagged.read::<Packed>(it).unwrap() == packed));
+    }
 
     proptest! {
         #[test]
