@@ -15,6 +15,8 @@ use super::backoff::Backoff;
 
 /// How long saves are to take, unless even the least rate is quicker, or the store is slower, or steps suffer.
 const SPREAD_SECONDS: f64 = 8.0;
+/// A save is to take no more than this share of the time since the one before. Whoever saves often wants each soon.
+const MOST_OF_PERIOD: f64 = 1.0 / 3.0;
 /// The rate at which a machine's tasks save together, if spreading the save over [`SPREAD_SECONDS`] would be slower.
 const LEAST_BYTES_A_SECOND: f64 = 12e6;
 /// While steps run, a part is sent this many times as fast as it was copied. That leaves the store time to answer before the next is ready.
@@ -89,7 +91,9 @@ impl Pace {
         // Shards that take turns have the rates of those that wait, so that the whole save is no longer for having many.
         let turns = 1.0 + f64::from(budget.other_turns);
         let share = (turns * f64::from(budget.share_of_machine)).min(1.0);
-        let rate = (turns * unsaved_bytes as f64 / SPREAD_SECONDS).max(share * LEAST_BYTES_A_SECOND);
+        let period = budget.period_seconds.map_or(f64::INFINITY, f64::from);
+        let spread = (MOST_OF_PERIOD * period).clamp(MOST_ARREARS.as_secs_f64(), SPREAD_SECONDS);
+        let rate = (turns * unsaved_bytes as f64 / spread).max(share * LEAST_BYTES_A_SECOND);
         let schedule = self.schedule.get_or_insert_with(|| Schedule::new(now, unsaved_bytes, rate));
         schedule.share = schedule.share.max(share);
         self.backoff.set_share(schedule.share);
@@ -130,7 +134,7 @@ mod tests {
     use super::*;
 
     fn budget(share_of_machine: f32) -> SaveBudget {
-        SaveBudget { share_of_machine, other_turns: 0 }
+        SaveBudget { share_of_machine, ..SaveBudget::default() }
     }
 
     /// The seconds that a save takes if slices take none, and steps stop after `training` seconds.
@@ -138,14 +142,14 @@ mod tests {
         seconds_of_turn(bytes, training, 0)
     }
 
-    fn seconds_of_turn(mut bytes: usize, training: f64, other_turns: u32) -> f64 {
+    fn seconds_of_turn(bytes: usize, training: f64, other_turns: u32) -> f64 {
+        seconds_within(bytes, training, SaveBudget { other_turns, ..budget(1.0) })
+    }
+
+    fn seconds_within(mut bytes: usize, training: f64, budget: SaveBudget) -> f64 {
         let (mut pace, began, mut age) = (Pace::default(), Instant::now(), Duration::ZERO);
         while bytes > 0 {
-            match pace.rest(
-                began + age,
-                (bytes, SaveBudget { other_turns, ..budget(1.0) }),
-                age.as_secs_f64() < training,
-            ) {
+            match pace.rest(began + age, (bytes, budget), age.as_secs_f64() < training) {
                 Duration::ZERO => bytes = bytes.saturating_sub(256 << 10),
                 rest => age += rest,
             }
@@ -160,6 +164,14 @@ mod tests {
         assert!(seconds(100_000, 60.0) < 0.01);
         assert!(seconds(100_000_000, 1.0) < 1.4);
         assert_eq!(seconds(100_000_000, 0.0), 0.0);
+    }
+
+    #[test]
+    fn a_save_ends_well_before_the_next_is_due() {
+        let every = |seconds| {
+            seconds_within(100_000_000, 60.0, SaveBudget { period_seconds: Some(seconds), ..budget(1.0) })
+        };
+        assert!((0.3..0.4).contains(&every(1.0)) && (7.9..8.4).contains(&every(30.0)));
     }
 
     #[test]

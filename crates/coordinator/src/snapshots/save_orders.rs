@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stepwise_ledger::catalog::{Declaration, Entry, SavedState, SavedVariable};
 use stepwise_ledger::compaction::Upkeep;
@@ -38,6 +39,8 @@ pub struct Orders<'a> {
     pub settings: &'a Settings,
     /// A machine's budget leaves its link to steps. On one host they use none, and a slow save would only keep old rows for longer.
     pub is_on_one_host: bool,
+    /// The time since the save before began.
+    pub period: Option<Duration>,
 }
 
 impl Orders<'_> {
@@ -191,6 +194,10 @@ impl Orders<'_> {
             least_compaction_bytes: self.settings.least_compaction_bytes,
             share_of_machine: 1.0,
             other_turns: 0,
+            period_seconds: self
+                .period
+                .filter(|_| matches!(self.demand, Demand::Nothing))
+                .map(|it| it.as_secs_f32()),
         }
     }
 }

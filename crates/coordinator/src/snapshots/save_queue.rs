@@ -108,6 +108,8 @@ pub(super) struct Saves {
     pub(super) store: StoreWatch,
     /// What each task is asked for in the next stage of a full save, once a stage has shown how long it takes.
     pub(super) stage_bytes: Option<u64>,
+    /// When the last save's last stage began.
+    pub(super) last_began_at: Option<Duration>,
     /// How long the last save's last stage took.
     pub(super) last_took: Duration,
     /// What the full save under way has yet to rewrite.
@@ -175,7 +177,15 @@ impl Saves {
         });
         let (queue, store) = (inherited.into_iter().collect(), StoreWatch::new(now));
         let full_left_at = full_since.is_none().then_some(now);
-        Self { queue, store, stage_bytes: None, last_took: Duration::ZERO, lacking_bytes: 0, full_left_at }
+        Self {
+            queue,
+            store,
+            stage_bytes: None,
+            last_began_at: None,
+            last_took: Duration::ZERO,
+            lacking_bytes: 0,
+            full_left_at,
+        }
     }
 
     pub fn callers(&self) -> impl Iterator<Item = Caller> {

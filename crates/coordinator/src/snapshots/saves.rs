@@ -370,6 +370,7 @@ impl Snapshots {
     }
 
     fn begin_writing(&mut self, cx: &mut Context, inherited: Option<Serial>) -> Stage {
+        let period = self.saves.last_began_at.replace(cx.now).map(|then| cx.now - then);
         let save = &mut self.saves.queue[0];
         save.began_at = cx.now;
         save.placed.iter().for_each(|placed| placed.narrow(&mut save.cut));
@@ -397,6 +398,7 @@ impl Snapshots {
             demand,
             settings: &cx.settings,
             is_on_one_host: cx.is_on_one_host(),
+            period,
         };
         let shard_chores = orders.shard_chores(&save.cut);
         Stage::Writing(serial, self.chore_batches.start(cx, self.id, shard_chores, save.patience))

@@ -130,6 +130,9 @@ pub struct SaveOrder {
     /// How many other shards of its size the same slot at the store must serve, within the time that the whole save is to take.
     #[serde(default)]
     pub other_turns: u32,
+    /// How long it was since the workspace's save before began, unless this one is full or the first.
+    #[serde(default)]
+    pub period_seconds: Option<f32>,
 }
 
 /// When a save rewrites some of a shard's rows that have not changed, so that older parts can go.

@@ -591,6 +591,7 @@ impl Chores {
         let together = |one: SaveBudget, other: SaveBudget| SaveBudget {
             share_of_machine: one.share_of_machine + other.share_of_machine,
             other_turns: one.other_turns.min(other.other_turns),
+            period_seconds: one.period_seconds.into_iter().chain(other.period_seconds).reduce(f32::min),
         };
         budgets.reduce(together).unwrap_or_default()
     }

@@ -72,6 +72,8 @@ pub struct SaveBudget {
     pub share_of_machine: f32,
     /// The [`SaveOrder::other_turns`] of the largest shard.
     pub other_turns: u32,
+    /// The least [`SaveOrder::period_seconds`].
+    pub period_seconds: Option<f32>,
 }
 
 pub(super) struct Save {
@@ -124,7 +126,11 @@ impl Save {
         Some(Self {
             folder: order.folder,
             prefix: order.prefix,
-            budget: SaveBudget { share_of_machine: order.share_of_machine, other_turns: order.other_turns },
+            budget: SaveBudget {
+                share_of_machine: order.share_of_machine,
+                other_turns: order.other_turns,
+                period_seconds: order.period_seconds,
+            },
             selection,
             rows_left: runs.iter().map(|run| run.count).sum(),
             runs,
