@@ -17,7 +17,11 @@ from waiting import eventually
 
 import stepwise as sw
 
-AS_ANOTHER_USER = ["unshare", "--map-user=1000", "--map-group=1000"]
+ACCOUNTS = {
+    "as it is": [],
+    "without privileges": ["unshare", "--map-user=1000", "--map-group=1000"],
+    "as a container's root": ["unshare", "--map-root-user"],
+}
 # The marks are put together as they are used, so that no copy of this file has them.
 MARK = "of", "ada"
 
@@ -73,10 +77,10 @@ def evaluate(session, function):
     return eval(bytes(compiled(session, function).run().value.tolist()))
 
 
-@pytest.fixture(scope="module", params=["as it is", "without privileges"])
+@pytest.fixture(scope="module", params=ACCOUNTS)
 def shared(request):
     """A cluster whose one compute machine runs every user's code, and that machine's agent."""
-    prefix = AS_ANOTHER_USER if request.param == "without privileges" else ()
+    prefix = ACCOUNTS[request.param]
     with sw.local(1, 0, tls=True) as cluster:
         flag = f"--python={sys.executable}"
         with agent(cluster, "shared", flag, prefix=prefix, AWS_SECRET_ACCESS_KEY="-".join(MARK)) as process:
@@ -116,7 +120,11 @@ def test_a_stage_reads_no_key_no_checkpoint_and_nothing_of_another_users(shared,
                 "objects": hasattr(sys, "kept"),
                 "log": os.readlink("/proc/self/fd/2").partition(":")[0],
                 "rights": Path("/proc/self/status").read_text().partition("CapPrm:")[2].split()[0].strip("0"),
-                "writable": [it for it in (sys.prefix, sw.__path__[0]) if os.access(it, os.W_OK)],
+                "writable": [
+                    it
+                    for it in (sys.prefix, sw.__path__[0], "/proc/sys/vm/swappiness")
+                    if os.access(it, os.W_OK)
+                ],
                 "networks": [name for _, name in socket.if_nameindex() if name.startswith(("e", "w"))],
             }
 
@@ -219,8 +227,8 @@ def test_an_agent_refuses_if_it_cannot_make_a_sandbox_or_that_would_show_a_secre
             assert done.returncode
             return done.stderr
 
-        # It seems to be root there, and has no other user id to give.
-        assert "this machine makes no sandbox" in complaint("unshare", "--map-root-user")
+        # A process whose user id has no name in its namespace can make no other.
+        assert "this machine makes no sandbox" in complaint("unshare", "--user")
         (tmp_path / "link").symlink_to(cluster.data)
         assert f"could read {cluster.data}/credentials/node" in complaint(PYTHONPATH=str(tmp_path / "link"))
         with (

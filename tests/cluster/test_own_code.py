@@ -153,6 +153,32 @@ def test_code_that_is_not_deterministic_runs_once_however_many_places_need_its_r
     assert len(log.read_text().split()) == 10 * (replicas or 1)
 
 
+@pytest.mark.parametrize("cover", ["pairs", "backups"])
+def test_nor_does_a_backup_repeat_it_when_its_machine_is_late(tmp_path, cover):
+    def late(rows, replica):
+        with (tmp_path / "calls").open("a") as file:
+            file.write("call\n")
+        time.sleep(0.05 * (replica % 2))
+        return rows * np.float32(np.random.default_rng().random())
+
+    def compiled(activation):
+        table = (g := sw.Graph()).variable("table", (50, 4), init=1, shards=2)
+        w = g.variable("w", 4, init=1)
+        tower = sw.replicate(lambda ids: activation(table[ids] * w).sum(1), 4)
+        loss = tower(sw.arange(24) + g.input("first", (), "int64")).mean()
+        placer = sw.Exchange(form="flat", owners=2, machines=4, cover=cover)
+        return session.compile(loss, sw.optim.SGD(0.01).minimize(loss), placer=placer)
+
+    with sw.local(2, 8, machines=10) as cluster, cluster.session() as session:
+        assert "Backups: other machines repeat" in str(compiled(sw.tanh).explain())
+        step = compiled(
+            lambda x: sw.op(late, x, sw.replica_index(), like=x, gradient=lambda dy, *_: (dy, None))
+        )
+        for future in [step.submit({"first": at}) for at in range(20)]:
+            future.result()
+    assert len((tmp_path / "calls").read_text().split()) == 20 * 4
+
+
 def test_a_gradient_runs_in_the_process_that_ran_its_function_and_only_once(cluster, tmp_path):
     log, w = tmp_path / "gradients", sw.Graph().variable("w", (), "float64")
     other = w.graph.variable("other", (), "float64")

@@ -30,9 +30,9 @@ class Around(nn.Module):
         return self.above(self.middle(self, self.below(x).sin()))
 
 
-def assert_trains_as_in_pytorch(make, example=EXAMPLE):
+def assert_trains_as_in_pytorch(make, example=EXAMPLE, **options):
     reference, g, batches = make(), sw.Graph(), torch.randn(4, 5, 4)
-    model, x = sw.torch.load(make(), example, g), g.input("x", (None, 4))
+    model, x = sw.torch.load(make(), example, g, **options), g.input("x", (None, 4))
     loss, optimizer = sw.square(model(x) - 1).mean(), torch.optim.SGD(reference.parameters(), 0.3)
     with sw.serial() as session:
         step = session.compile(loss, sw.optim.SGD(0.3).minimize(loss))

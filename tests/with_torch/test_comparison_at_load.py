@@ -18,8 +18,8 @@ from stepwise.torch._translate.rules import RULES
 from stepwise.torch._verify import comparison
 
 
-def load(module, example=None):
-    return sw.torch.load(module, torch.ones(5, 4) if example is None else example, sw.Graph())
+def load(module, example=None, **options):
+    return sw.torch.load(module, torch.ones(5, 4) if example is None else example, sw.Graph(), **options)
 
 
 def differs_when_traced(_, h):
@@ -86,7 +86,10 @@ def test_a_wrong_rule_is_caught(monkeypatch):
 
 def test_a_checkpoint_that_pytorch_would_not_train_is_refused():
     with pytest.raises(sw.torch.UnsupportedModel, match="gradient of 'gate'"):
-        load(Around(lambda self, h: h + checkpoint(lambda x: x * self.gate, h.detach(), use_reentrant=True)))
+        load(
+            Around(lambda self, h: h + checkpoint(lambda x: x * self.gate, h.detach(), use_reentrant=True)),
+            ignore_checkpointing=True,
+        )
 
 
 @pytest.mark.usefixtures("wrong_rule")

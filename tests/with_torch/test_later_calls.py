@@ -107,7 +107,10 @@ def test_a_layer_that_its_state_dict_renames_is_served():
     def make():
         return nn.Sequential(OrderedDict(top=checkpoint_wrapper(nn.Linear(4, 1))))
 
-    model, x = sw.torch.load(module := make(), torch.ones(2, 4), sw.Graph()), torch.randn(2, 4)
+    model, x = (
+        sw.torch.load(module := make(), torch.ones(2, 4), sw.Graph(), ignore_checkpointing=True),
+        torch.randn(2, 4),
+    )
     with sw.serial() as session:
         weights = {it.name: session.read(it) for it in model.variables.values()}
     assert sw.torch.load_weights(make(), weights)(x).equal(module(x))

@@ -66,6 +66,28 @@ def nested(_, h, lengths):
     return F.gelu(histories).values()
 
 
+def by_fbgemm(_, h, lengths):
+    import fbgemm_gpu  # noqa: F401
+
+    offsets, longest = torch.ops.fbgemm.asynchronous_complete_cumsum(lengths), int(lengths.max().item())
+    weights = torch.ops.fbgemm.jagged_softmax(h, offsets, longest)[0]
+    mixers = torch.arange(WIDTH**2).view(WIDTH, WIDTH).sin().expand(len(lengths), -1, -1).contiguous()
+    mixed = torch.ops.fbgemm.jagged_dense_bmm(h * weights, offsets, mixers, longest)[0]
+    if not torch.fx._symbolic_trace.is_fx_tracing():
+        torch._assert(mixed.size() == h.size(), "the sizes are jagged, and equal")
+    return mixed
+
+
+def in_buckets(_, h, lengths):
+    ends, out, h = lengths.cumsum(0), h.new_zeros(len(h) + 1, WIDTH), F.pad(h, (0, 0, 0, 1))
+    for low, high in (0, 2), (2, 4):
+        rows, places = ((lengths > low) & (lengths <= high)).nonzero()[:, 0], torch.arange(high)
+        at = torch.where(places < lengths[rows, None], (ends - lengths)[rows, None] + places, len(h) - 1)
+        x = F.embedding(at, h)
+        out = out.index_add(0, at.flatten(), (F.silu(x @ x.mT) @ x).flatten(0, 1))
+    return out[:-1]
+
+
 def rotated(_, h, lengths):
     turn = torch.polar(torch.ones(len(h), 1), torch.arange(len(h)).float()[:, None])
     return torch.view_as_real(torch.view_as_complex(h.view(len(h), -1, 2)) * turn).flatten(1)
@@ -82,6 +104,8 @@ MIDDLES = {
     "branch on values": lambda _, h, lengths: h.sin() if h[0, 0].item() > 0 else h.cos(),
     "loop over histories": lambda _, h, lengths: torch.cat([attend(it) for it in h.split(lengths.tolist())]),
     "padded attention": padded,
+    "jagged softmax and product": by_fbgemm,
+    "buckets by length": in_buckets,
     "nested tensors": nested,
     "complex numbers": rotated,
     "checkpoint": lambda module, h, _: checkpoint(module.inner, h, use_reentrant=False),
@@ -153,17 +177,76 @@ def test_it_trains_to_pytorchs_weights_and_to_the_bits_of_a_serial_run(sessions,
     torch.testing.assert_close(trained, train_in_pytorch(module))
 
 
-@pytest.mark.skipif(not torch.cuda.is_available(), reason="it needs a GPU")
-@pytest.mark.parametrize("where", ["serial", "cluster"])
-@pytest.mark.parametrize("name", ["autograd function", "loop over histories", "checkpoint"])
-def test_so_it_does_on_a_gpu(where, name):
+needs_a_gpu = pytest.mark.skipif(not torch.cuda.is_available(), reason="it needs a GPU")
+
+
+@pytest.fixture(scope="module", params=["serial", "cluster", "sandbox"])
+def driver(request):
+    """A session whose stages one process runs."""
+    if request.param == "serial":
+        yield sw.serial()
+        return
+    options = {"tls": True, "python": sys.executable} if request.param == "sandbox" else {}
+    with sw.local(1, 1, compute_memory="8GiB", **options) as cluster, cluster.session() as session:
+        yield session
+
+
+@pytest.fixture
+def empty(driver):
+    yield driver
+    for info in driver.variables():
+        driver.drop(info.name)
+
+
+def nested_attention(_, h, lengths):
+    x = torch.nested.nested_tensor_from_jagged(h[:, None], F.pad(lengths.cumsum(0), (1, 0))).transpose(1, 2)
+    return attend(x).transpose(1, 2).values()[:, 0]
+
+
+@needs_a_gpu
+@pytest.mark.parametrize(
+    "name", ["autograd function", "loop over histories", "checkpoint", "weight in a list", "nested attention"]
+)
+def test_so_it_does_on_a_gpu(empty, name):
+    own = nested_attention if name == "nested attention" else MIDDLES[name]
+
     def middle(module, h, lengths):
         assert h.is_cuda
-        return MIDDLES[name](module, h, lengths)
+        module.constant = module.constant.to(h.device)
+        return own(module, h, lengths)
 
-    with sw.serial() if where == "serial" else sw.local(1, 1).session() as session:
-        trained = train(session, Tower(middle), "cuda")
-    torch.testing.assert_close(trained, train_in_pytorch(Tower(MIDDLES[name])), rtol=1e-4, atol=1e-5)
+    trained = train(empty, Tower(middle), "cuda")
+    expected = train_in_pytorch(Tower(MIDDLES.get(name, MIDDLES["loop over histories"])))
+    torch.testing.assert_close(trained, expected, rtol=1e-4, atol=1e-5)
+
+
+@pytest.mark.parametrize("device", ["cpu", pytest.param("cuda", marks=needs_a_gpu, id="gpu")])
+def test_a_parameter_stays_on_the_device_until_it_changes(empty, device):
+    class Watching(nn.Linear):
+        def forward(self, x):
+            if x.sum() < 0:
+                raise ValueError("it is negative")
+            # While an old tensor is held, no new one can have its address.
+            earlier, sys.held = getattr(sys, "held", []), [self.weight.data, self.bias.data]
+            stays = [any(it.data_ptr() == own.data_ptr() for it in earlier) for own in sys.held]
+            return super().forward(x), torch.tensor([*stays, self.weight.device.type == device])
+
+    module, g = Watching(3, 2), sw.Graph()
+    stage = sw.torch.stage(module, torch.ones(1, 3), g, device)
+    step = empty.compile(stage(g.input("x", (1, 3))))
+
+    def stays():
+        y, (*found, is_there) = step.run({"x": [[1, 2, 3]]}).value
+        np.testing.assert_allclose(y, module(torch.tensor([[1.0, 2, 3]]))[0].detach(), atol=1e-5)
+        return is_there and found
+
+    assert [stays(), stays()] == [[False, False], [True, True]]
+    empty.compile(updates=stage.variables["bias"].add(1)).run()
+    module.bias.data += 1
+    assert [stays(), stays()] == [[True, False], [True, True]]
+    with pytest.raises(sw.StepFailed, match="it is negative"):
+        step.run({"x": [[-1, 0, 0]]})
+    assert [stays(), stays()] == [[False, False], [True, True]]
 
 
 def test_buffers_are_updated_with_the_weights_and_only_in_training(sessions):

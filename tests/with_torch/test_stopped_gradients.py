@@ -142,8 +142,13 @@ def test_a_backward_pass_inside_the_forward_pass_is_refused():
     assert_refused(Around(lambda _, h: (h.sum().backward(retain_graph=True), h)[1]), "calls backward")
 
 
-def test_a_reentrant_checkpoint_trains():
-    assert_trains_as_in_pytorch(lambda: Around(lambda self, h: checkpoint(self.above, h, use_reentrant=True)))
+@pytest.mark.parametrize("is_reentrant", [True, False])
+def test_a_checkpoint_is_refused_unless_it_is_to_be_ignored_and_then_trains(is_reentrant):
+    def make():
+        return Around(lambda self, h: checkpoint(self.above, h, use_reentrant=is_reentrant))
+
+    assert_refused(make(), r"checkpointing would be ignored.*sw\.torch\.stage")
+    assert_trains_as_in_pytorch(make, ignore_checkpointing=True)
 
 
 class Flipped(torch.autograd.Function):

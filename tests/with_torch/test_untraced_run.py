@@ -89,7 +89,6 @@ def test_one_that_asks_is_fake_trains_on_pytorchs_branch(middle):
     "middle",
     [
         lambda _, h: torch.vmap(torch.sin)(h),
-        lambda self, h: torch.utils.checkpoint.checkpoint(self.above, h, use_reentrant=False),
         lambda _, h: torch.profiler.record_function("middle")(torch.sin)(h),
         lambda _, h: h / max((h > 0).sum().item(), 1) * h.size(0) ** -0.5,
     ],

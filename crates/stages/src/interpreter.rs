@@ -11,12 +11,17 @@ use crate::sandbox::Sandbox;
 
 const SURVEY: &str = include_str!("../../../python/stepwise/_stages/survey.py");
 
-/// A task stands for one core, and a sum's bits may depend on the number of threads or on the order of a set.
-const ENVIRONMENT: [(&str, &str); 4] = [
+/// A task stands for one core, and a sum's bits may depend on the number of threads or on the order of a set. And glibc would give
+/// each step's tensors back to the system, only to fault them in again, a small page at a time.
+const ENVIRONMENT: [(&str, &str); 5] = [
     ("OMP_NUM_THREADS", "1"),
     ("MKL_NUM_THREADS", "1"),
     ("OPENBLAS_NUM_THREADS", "1"),
     ("PYTHONHASHSEED", "0"),
+    (
+        "GLIBC_TUNABLES",
+        "glibc.malloc.mmap_threshold=33554432:glibc.malloc.trim_threshold=1073741824:glibc.malloc.hugetlb=1",
+    ),
 ];
 
 /// The version of Python and of each package, by the name under which it is imported. An empty one is not known.

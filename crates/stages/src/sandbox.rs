@@ -2,7 +2,7 @@
 //!
 //! There are three processes. The first makes the namespaces, and passes on what the others print, so that they never hold the
 //! agent's log. The second is the first of its namespace, so all that is left there ends with it. The third is the command.
-//! Under root they take a user id of their own, and otherwise a user namespace. Neither needs anything set up on the machine.
+//! Under the machine's root they take a user id of their own, and otherwise a user namespace. Neither needs anything set up on the machine.
 #![allow(unsafe_code)]
 
 use std::collections::BTreeSet;
@@ -37,6 +37,8 @@ const DEVICES: [&str; 7] = ["null", "zero", "full", "random", "urandom", "kfd", 
 const INHERITED: &str = "PATH PYTHONPATH PYTHONHOME PYTHONUSERBASE LD_LIBRARY_PATH LANG LC_ALL TZ CUDA_VISIBLE_DEVICES ROCR_VISIBLE_DEVICES";
 /// Under root, a sandbox's user id is this plus its process id. systemd leaves the range unused.
 const FIRST_USER_ID: u32 = 0x7800_0000;
+/// What the agent's user id is called in a user namespace.
+const NOBODY: u32 = 65_534;
 /// The most processes and threads that a stage's sandbox may have.
 const MOST_SANDBOXED_THREADS: u64 = 1024;
 /// The most files that a stage may have in its sandbox's `/tmp`.
@@ -110,9 +112,15 @@ impl Sandbox {
             if !is_folder {
                 File::create(place)?;
             }
-            mount::move_mount(tree, "", CWD, place, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
+            attach(tree, place)?;
         }
         mount::mount("proc", "proc", "proc", plain | MountFlags::NOEXEC, None)?;
+        // The kernel's settings go by user id alone, and the agent's may stand for the machine's root.
+        for entry in fs::read_dir("proc")?.collect::<io::Result<Vec<_>>>()? {
+            if entry.file_name() != "1" && !entry.file_type()?.is_symlink() {
+                attach(read_only_copy(&entry.path())?, &entry.path())?;
+            }
+        }
         process::pivot_root(".", ".")?;
         mount::unmount(".", UnmountFlags::DETACH)?;
         std::env::set_current_dir("/tmp")
@@ -166,18 +174,21 @@ pub fn run_sandbox(arguments: &[OsString]) -> io::Result<i32> {
 fn unshare() -> io::Result<Option<u32>> {
     let (user, group) = (process::geteuid(), process::getegid());
     let mut flags = UnshareFlags::NEWNS | UnshareFlags::NEWPID | UnshareFlags::NEWNET | UnshareFlags::NEWIPC;
-    // The kernel refuses the last to a process that has other threads.
-    flags |= if user.is_root() { UnshareFlags::empty() } else { UnshareFlags::NEWUSER };
+    // The root of a container may have only a few ids to give.
+    let has_all_ids =
+        fs::read_to_string("/proc/self/uid_map")?.split_whitespace().eq(["0", "0", "4294967295"]);
+    let account = (user.is_root() && has_all_ids).then(|| FIRST_USER_ID + std::process::id());
+    flags.set(UnshareFlags::NEWUSER, account.is_none());
+    // The kernel refuses this to a process that has other threads.
     flags |= UnshareFlags::from_bits_retain(libc::CLONE_THREAD as u32);
     // SAFETY: the table of open files stays shared.
     unsafe { thread::unshare_unsafe(flags) }?;
-    if user.is_root() {
-        return Ok(Some(FIRST_USER_ID + std::process::id()));
+    if account.is_none() {
+        fs::write("/proc/self/setgroups", "deny")?;
+        fs::write("/proc/self/uid_map", format!("{NOBODY} {} 1", user.as_raw()))?;
+        fs::write("/proc/self/gid_map", format!("{NOBODY} {} 1", group.as_raw()))?;
     }
-    fs::write("/proc/self/setgroups", "deny")?;
-    fs::write("/proc/self/uid_map", format!("{0} {0} 1", user.as_raw()))?;
-    fs::write("/proc/self/gid_map", format!("{0} {0} 1", group.as_raw()))?;
-    Ok(None)
+    Ok(account)
 }
 
 /// The path with all that is mounted under it, not yet attached anywhere.
@@ -199,6 +210,10 @@ fn read_only_copy(path: &Path) -> io::Result<OwnedFd> {
         )
     };
     if status == 0 { Ok(tree) } else { Err(io::Error::last_os_error()) }
+}
+
+fn attach(tree: OwnedFd, place: &Path) -> io::Result<()> {
+    Ok(mount::move_mount(tree, "", CWD, place, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?)
 }
 
 fn give_up_rights(account: Option<u32>) -> io::Result<()> {

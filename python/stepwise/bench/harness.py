@@ -8,7 +8,7 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from stepwise.bench import figures, files, recording, sequence, verify
+from stepwise.bench import figures, files, generative, recording, sequence, verify
 from stepwise.bench.bulk import bulk
 from stepwise.bench.checkpoints import checkpoints
 from stepwise.bench.crowd import crowd
@@ -39,6 +39,7 @@ BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
     "null": null,
     "sequence": sequence.sequence,
     "long_sequence": sequence.long_sequence,
+    "generative": generative.generative,
 }
 STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {
     "checkpoints": checkpoints,
@@ -66,6 +67,8 @@ def run(options: Options) -> dict[str, Any]:
         return STUDIES[options.name](options)
     if options.name in sequence.SIZES and options.connect is None:
         options = options.with_size(*sequence.box_size())
+    if options.name == "generative" and options.connect is None:
+        options = options.with_size(*generative.box_size())
     if options.name in ("solo", "dlrm", "tables") and options.connect is None:
         options = options.with_size(*box_size())
     with files.with_folder(options) as options, open_site(options) as site:

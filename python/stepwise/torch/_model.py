@@ -45,6 +45,7 @@ def load(
     prefix: str = "",
     seed: int = 0,
     reset_parameters: bool = False,
+    ignore_checkpointing: bool = False,
 ) -> Model:
     """Turns a PyTorch module into a function of tensors that can be differentiated and replicated.
 
@@ -66,6 +67,7 @@ def load(
         reset_parameters: Says that weights on the meta device start as their layers' own initialization makes
             them. They have no values that would show another, so without it they need `init`, unless they
             are TorchRec's tables.
+        ignore_checkpointing: Takes a module that uses `torch.utils.checkpoint`, and keeps its activations.
     """
     if not hasattr(module, "named_parameters"):
         raise graph_error(
@@ -77,7 +79,16 @@ def load(
         )
     with _TRACING:
         return Model(
-            module, example_inputs, graph, shards, init or {}, prefix, seed, keyed or {}, reset_parameters
+            module,
+            example_inputs,
+            graph,
+            shards,
+            init or {},
+            prefix,
+            seed,
+            keyed or {},
+            reset_parameters,
+            ignore_checkpointing,
         )
 
 
@@ -124,6 +135,7 @@ class Model:
         seed: int,
         keyed: Mapping[str, sw.Keyed],
         resets: bool,
+        ignores_checkpointing: bool,
     ) -> None:
         from stepwise.torch._constants import Constants
         from stepwise.torch._half_tables import HalfTables
@@ -131,7 +143,9 @@ class Model:
 
         self.graph, self._module, self._halves = graph, module, HalfTables(module)
         with self._halves.widened():
-            self._tracer = Tracer(module, example_inputs, () if callable(init) else init)
+            self._tracer = Tracer(
+                module, example_inputs, () if callable(init) else init, ignores_checkpointing
+            )
         self._training: bool | None = None
         """None while it follows the module's own modes."""
         self.variables: dict[str, sw.Variable] = {}

@@ -24,7 +24,7 @@ from stepwise._graph.nodes import ambient, setting
 from stepwise.torch._capture.arguments import Flattener, Spec, bind, bind_example, rebuild
 from stepwise.torch._capture.attributes import Attributes
 from stepwise.torch._capture.export import Exported, export, for_tracing
-from stepwise.torch._capture.gradients import fused_optimizers
+from stepwise.torch._capture.gradients import fused_optimizers, refuses_checkpointing
 from stepwise.torch._capture.patches import uncollected
 from stepwise.torch._capture.script import script_state
 from stepwise.torch._capture.state import in_mode
@@ -46,7 +46,13 @@ from stepwise.torch._weights import dtype_name, to_array, weights_of
 class Tracer:
     """The programs of one module. It raises `UnsupportedModel` if the example cannot be translated."""
 
-    def __init__(self, module: torch.nn.Module, example_inputs: Any, given: Collection[str]) -> None:
+    def __init__(
+        self,
+        module: torch.nn.Module,
+        example_inputs: Any,
+        given: Collection[str],
+        ignores_checkpointing: bool = False,
+    ) -> None:
         """`given` names the weights that will not start as the module has them."""
         if problems := script_state(module) + fused_optimizers(module):
             raise UnsupportedModel(problems)
@@ -55,6 +61,7 @@ class Tracer:
                 ["load_weights has given it a table by key, which is only for serving: make another"]
             )
         self._module, self.weights = module, weights_of(module)
+        self._ignores_checkpointing = ignores_checkpointing
         self._exports: list[tuple[Any, list[Spec], Exported]] = []
         self._checked: dict[tuple[Any, ...], Program] = {}
         self._orders: set[tuple[int, str]] = set()
@@ -307,7 +314,8 @@ class Tracer:
         are_alike = functools.partial(
             agree, arguments=arguments, specs=specs, weights=self.weights, selects_one=True
         )
-        return export(self._module, self.weights, arguments, specs, self._foldable, are_alike)
+        with setting(refuses_checkpointing, not self._ignores_checkpointing):
+            return export(self._module, self.weights, arguments, specs, self._foldable, are_alike)
 
     @uncollected()
     def _export(self, arguments: Any, specs: list[Spec]) -> Exported:

@@ -47,8 +47,8 @@ class Stage(Site):
         self.rng = random.Random(self.seed)
         self.workloads: list[Workload] = []
 
-    def launch(self, name: str, machines: Sequence = Layout.machines, zones: int = 0) -> Cluster:
-        layout = dataclasses.replace(Chains.layout(self.options), machines=machines, zones=zones)
+    def launch(self, name: str, machines: Sequence = Layout.machines, zones: int = 0, **rest: Any) -> Cluster:
+        layout = dataclasses.replace(Chains.layout(self.options), machines=machines, zones=zones, **rest)
         return self.start(name, layout)
 
     @contextlib.contextmanager

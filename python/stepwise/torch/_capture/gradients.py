@@ -8,6 +8,7 @@ given an operation of our own, which survives. The result itself stays an alias,
 from __future__ import annotations
 
 import contextlib
+import contextvars
 import operator
 from collections.abc import Callable, Collection, Iterator
 from typing import Any
@@ -15,7 +16,7 @@ from unittest import mock
 
 import torch
 from torch import fx
-from torch.utils.checkpoint import CheckpointFunction
+from torch.utils.checkpoint import CheckpointFunction, _CheckpointFrame
 
 from stepwise.torch._capture.patches import replacing
 
@@ -23,6 +24,11 @@ aten = torch.ops.aten
 _DETACHES = (aten.detach.default, aten.detach_.default, aten.detach_copy.default, aten.data.default)
 # Checkpointing has the gradient of its forward pass, and a registered operation has a rule or is refused.
 _HARMLESS = ("torch.utils.checkpoint", "torch._library")
+_CHECKPOINTED = (
+    "its checkpointing would be ignored, and every activation kept. sw.torch.stage honours that; "
+    "or pass ignore_checkpointing=True"
+)
+refuses_checkpointing = contextvars.ContextVar("refuses_checkpointing", default=False)
 
 
 @torch.library.custom_op("stepwise::stop_gradient", mutates_args=())
@@ -236,8 +242,18 @@ def custom_gradients(is_enabled: Callable[[], bool], found: list[str]) -> Iterat
         if not function.__module__.startswith(_HARMLESS):
             stack.enter_context(replacing(function, "forward", forward))
 
+    def noting_checkpoint(original: Callable[..., Any]) -> Callable[..., Any]:
+        def noting(*args: Any, **kwargs: Any) -> Any:
+            found.extend([_CHECKPOINTED] if is_refused and is_enabled() else [])
+            return original(*args, **kwargs)
+
+        return noting
+
+    @noting_checkpoint
     def call_plainly(function: Callable[..., Any], _keeps_random_state: bool, *args: Any) -> Any:
         return function(*args)
+
+    is_refused = refuses_checkpointing.get()
 
     with contextlib.ExitStack() as stack:
         for function in _subclasses(torch.autograd.Function):
@@ -246,6 +262,9 @@ def custom_gradients(is_enabled: Callable[[], bool], found: list[str]) -> Iterat
             mock.patch.object(torch.autograd.Function, "__init_subclass__", classmethod(watch))
         )
         stack.enter_context(mock.patch.object(CheckpointFunction, "apply", staticmethod(call_plainly)))
+        stack.enter_context(
+            replacing(_CheckpointFrame, "__init__", noting_checkpoint(_CheckpointFrame.__init__))
+        )
         yield
 
 
