@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -42,6 +42,7 @@ class Meter:
             **record.usage,
             **load,
             **plan(record),
+            **backups(site.backups()),
             **learning(record),
             **traffic(record, self._traffic, site.traffic()),
             "slowest_steps": [str(step) for step in site.session.slow_steps(SLOW_STEPS_SHOWN)],
@@ -131,6 +132,21 @@ def plan(record: Record) -> dict[str, Any]:
         "operations": step.operations,
         "operations_as_written": step.operations_as_written,
         "tasks_per_step": step.tasks,
+    }
+
+
+def backups(tallies: Sequence[Mapping[str, Any]]) -> dict[str, Any]:
+    """Of the machines that had backups: the share of their steps that ran twice, and of each one's results that came first."""
+    steps = sum(tally["steps"] for tally in tallies)
+    if not steps:
+        return {}
+    return {
+        "work_repeated": round(sum(tally["repeated"] for tally in tallies) / steps, 3),
+        "finished_itself": {
+            tally["machine"]: round(1 - tally["from_backups"] / tally["transfers"], 3)
+            for tally in tallies
+            if tally["transfers"]
+        },
     }
 
 

@@ -91,8 +91,14 @@ class Site:
     def leader_load(self) -> dict[str, Any]:
         """What the leader has done in its term, and how many epochs the workspace has had."""
         status = self.session.status()
-        epoch = next(space["epoch"] for space in status["workspaces"] if space["name"] == self.workspace)
-        return {**status["load"], "epoch": epoch}
+        return {**status["load"], "epoch": self._workspace_in(status)["epoch"]}
+
+    def backups(self) -> list[dict[str, Any]]:
+        """For each machine whose replicas have had a backup, how often that ran and was the quicker."""
+        return list(self._workspace_in(self.session.status()).get("backups", ()))
+
+    def _workspace_in(self, status: dict[str, Any]) -> dict[str, Any]:
+        return next(space for space in status["workspaces"] if space["name"] == self.workspace)
 
     def processes(self) -> dict[int, str]:
         """The role of each of the cluster's processes, by its id, if they are on this host.
