@@ -1,5 +1,7 @@
 //! Decides which rows of a table go through their owners, from the ids of the steps before and after.
 
+use std::hint::select_unpredictable;
+
 use stepwise_protocol::coverage::Probe;
 use stepwise_tensor::cancel::stretches;
 use stepwise_tensor::{DType, Result, Tensor};
@@ -37,14 +39,16 @@ pub(crate) fn classify(lookups: usize, reach: usize, inputs: &[Tensor]) -> Resul
         stretches(ids.len()).flatten().for_each(|at| numbers[at] = table.add(ids[at]) as i32);
     }
 
+    let sieve = table.into_sieve()?;
     // The oldest first, so that the latest write is the one that stands.
     for (steps_since, [ids, marks]) in past.as_chunks().0.iter().enumerate().rev() {
         let (ids, marks, direct) = (ids.values::<i64>(), marks.bytes(), (reach - steps_since) as u32);
-        let note = |at: usize| rows[table.get(ids[at])] = if marks[at] != 0 { OWNED } else { direct };
-        stretches(ids.len().min(marks.len())).flatten().for_each(note);
+        let note =
+            |at: usize, number: usize| rows[number] = select_unpredictable(marks[at] != 0, OWNED, direct);
+        sieve.search(&ids[..ids.len().min(marks.len())], note);
     }
     for ids in later.iter().map(Tensor::values::<i64>) {
-        stretches(ids.len()).flatten().for_each(|at| rows[table.get(ids[at])] |= WANTED);
+        sieve.search(ids, |_, number| rows[number] |= WANTED);
     }
 
     let (written, mut others) = numbers.split_at(own[0].len());

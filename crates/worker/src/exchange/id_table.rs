@@ -15,6 +15,11 @@ use super::mismatch;
 /// collide, and so keep a task's thread for hours.
 static SECRET: LazyLock<i64> = LazyLock::new(|| RandomState::new().hash_one(0) as i64);
 
+/// A sieve has at least this many bits for each id, so it lets at most one stranger in as many through.
+const SIEVE_BITS_AN_ID: usize = 16;
+/// Ids are sifted this many at a time.
+const SIFTED_TOGETHER: usize = 256;
+
 /// A hash table with open addressing. Ids are numbered from 1, and 0 stands for none.
 pub(super) struct IdTable<'a> {
     ids: &'a mut [i64],
@@ -46,10 +51,15 @@ impl<'a> IdTable<'a> {
         (Self { ids, entries, count: 0, shift, secret: *SECRET }, notes)
     }
 
+    #[inline(always)]
+    fn hash(&self, id: i64) -> u64 {
+        ((id ^ self.secret) as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15)
+    }
+
     /// The entry that has this id, or else the free one that it would take.
     #[inline(always)]
     fn entry(&self, id: i64) -> (usize, u32) {
-        let mut at = (((id ^ self.secret) as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> self.shift) as usize;
+        let mut at = (self.hash(id) >> self.shift) as usize;
         loop {
             let number = self.entries[at];
             // Opaque, or the compiler would make two branches of it.
@@ -70,14 +80,72 @@ impl<'a> IdTable<'a> {
         self.entries[at] as usize
     }
 
-    /// The id's number, or 0.
-    #[inline(always)]
-    pub fn get(&self, id: i64) -> usize {
-        self.entry(id).1 as usize
+    /// For looking up many ids, most of which it lacks.
+    pub fn into_sieve(self) -> Result<Sieve<'a>> {
+        let count = (self.count as usize * SIEVE_BITS_AN_ID).next_power_of_two().max(i64::BITS as usize);
+        let (mut bits, shift) = (Tensor::scratch(DType::I64, &[count / 64])?, u64::BITS - count.ilog2());
+        let (bytes, ids) = (bits.bytes_mut(), &self.ids[1..][..self.count as usize]);
+        stretches(bytes.len()).for_each(|span| bytes[span].fill(0));
+        for &id in stretches(ids.len()).flat_map(|span| &ids[span]) {
+            let bit = (self.hash(id) >> shift) as usize;
+            bytes[bit / 8] |= 1 << (bit % 8);
+        }
+        Ok(Sieve { table: self, bits, shift })
     }
 
     /// The distinct ids, and two spare words for each.
     pub fn finish(self) -> (&'a [i64], &'a mut [[u32; 2]]) {
         (&self.ids[1..][..self.count as usize], self.entries.as_chunks_mut().0)
+    }
+}
+
+/// A table behind a bit for each hash. A search of the table itself for a stranger often takes a wrong branch, and misses the cache.
+pub(super) struct Sieve<'a> {
+    table: IdTable<'a>,
+    bits: Tensor,
+    shift: u32,
+}
+
+impl Sieve<'_> {
+    /// Gives `found` the position and the number of each id that the table has, in order. It may give others too, with the number 0.
+    #[inline(always)]
+    pub fn search(&self, ids: &[i64], mut found: impl FnMut(usize, usize)) {
+        let (bits, mut passed) = (self.bits.bytes(), [0u8; SIFTED_TOGETHER]);
+        for span in stretches(ids.len()) {
+            for (start, ids) in span.clone().step_by(SIFTED_TOGETHER).zip(ids[span].chunks(SIFTED_TOGETHER)) {
+                let mut count = 0;
+                for (at, &id) in ids.iter().enumerate() {
+                    let bit = (self.table.hash(id) >> self.shift) as usize;
+                    passed[count % SIFTED_TOGETHER] = at as u8;
+                    count += usize::from(bits[bit / 8] >> (bit % 8) & 1);
+                }
+                for at in passed[..count].iter().copied().map(usize::from) {
+                    found(start + at, self.table.entry(ids[at]).1 as usize);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_sieve_finds_every_id_that_was_added(added in vec(-600..600i64, 0..900), sought in vec(-900..900i64, 0..900)) {
+            let mut memory = IdTable::memory(added.len()).unwrap();
+            let (mut table, _) = IdTable::new(&mut memory, added.len());
+            let numbers = std::collections::BTreeMap::from_iter(added.iter().map(|&id| (id, table.add(id))));
+            let sieve = table.into_sieve().unwrap();
+            for ids in [&added, &sought] {
+                let mut found = vec![0; ids.len()];
+                sieve.search(ids, |at, number| found[at] = number);
+                prop_assert_eq!(found, Vec::from_iter(ids.iter().map(|id| numbers.get(id).copied().unwrap_or(0))));
+            }
+        }
     }
 }

@@ -163,10 +163,9 @@ pub(crate) fn find(ids: &Tensor, lists: &[Tensor]) -> Result<Tensor> {
     let mut places = Tensor::scratch(DType::I64, &[ids.len() + 1])?;
     let places: &mut [[u32; 2]] = bytemuck::cast_slice_mut(places.bytes_mut());
     places.fill(UNKNOWN);
+    let sieve = table.into_sieve()?;
     for (list, known) in lists.iter().map(Tensor::values::<i64>).enumerate().rev() {
-        stretches(known.len())
-            .flatten()
-            .for_each(|at| places[table.get(known[at])] = [list as u32, at as u32]);
+        sieve.search(known, |at, number| places[number] = [list as u32, at as u32]);
     }
     for (pick, id) in picks.iter_mut().zip(ids) {
         *pick = places[pick[0] as usize];
