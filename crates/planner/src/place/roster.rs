@@ -15,7 +15,7 @@ use stepwise_trace::lag::CRAWLING_LAG;
 use super::shares::{self, Crew, Tower};
 use super::{Placement, shard_bytes};
 use crate::flow::Flow;
-use crate::{Cluster, Costs, Task};
+use crate::{Cluster, Costs, Task, quantile};
 
 /// Replicas on no more machines than this stay on all of them, unless one is late.
 const MOST_MACHINES_UNPACKED: usize = 12;
@@ -28,8 +28,13 @@ const MOST_SHARE_FOR_PAIRS: f64 = 0.57;
 const MACHINES_FOR_AN_IDLE_OWNER: usize = 4;
 /// A machine that has replicas already counts as this much less late than it is, so that noise moves none.
 pub(super) const FOR_AN_INCUMBENT: f64 = 0.5;
-/// With fewer parameter machines than this, all are given shards however their hosts stall them.
+/// With fewer parameter machines than this, all are given shards unless their hosts stall them far more than the rest.
 const FEWEST_HOLDERS_TO_CHOOSE_AMONG: usize = 32;
+/// That means this many times the median's lateness, and this many seconds. Such a machine takes three times as long over its work.
+const STALLED_FACTOR: f64 = 4.0;
+const STALLED_LATENESS: f64 = 1e-3;
+/// One in this many may then be given none.
+const HOLDERS_FOR_EACH_STALLED: usize = 5;
 /// One parameter machine in this many may be given no shards because its host stalls it.
 const HOLDERS_FOR_EACH_SHUNNED: usize = 8;
 /// So may up to half of them, if that leaves this many.
@@ -238,28 +243,39 @@ pub(crate) fn shunned_holders(
     let new = flow.graph.variables().iter().zip(homes).filter(|(_, homes)| homes.is_none());
     let bytes: f64 = new.map(|(it, _)| shard_bytes(&[it], 0) as f64 * f64::from(it.shards)).sum();
     let free_bytes: f64 = holders(cluster).map(|task| task.free_bytes() as f64).sum();
-    let most = |count: usize| match 4.0 * bytes <= free_bytes {
-        true => count.saturating_sub(AMPLE_HOLDERS).clamp(count / HOLDERS_FOR_EACH_SHUNNED, count / 2),
-        false => 0,
-    };
-    latest_holders(cluster, flow.costs, SHUNNED_LATENESS, most)
+    let (machines, costs) = (machines_of(holders(cluster)), flow.costs);
+    let count = machines.len();
+    if 4.0 * bytes > free_bytes {
+        BTreeSet::new()
+    } else if count < FEWEST_HOLDERS_TO_CHOOSE_AMONG {
+        // A step with long replicas can bear the stalls, and may need every link.
+        let replicated = flow.nodes().filter(|(_, node)| node.replicas.is_some());
+        let least = stalled_lateness(&machines, costs).max(replicated.map(|(id, _)| flow.seconds(id)).sum());
+        latest(machines, costs, least, count / HOLDERS_FOR_EACH_STALLED)
+    } else {
+        let most = count.saturating_sub(AMPLE_HOLDERS).clamp(count / HOLDERS_FOR_EACH_SHUNNED, count / 2);
+        latest(machines, costs, SHUNNED_LATENESS, most)
+    }
 }
 
 /// The machines that shards should not be moved to for the sake of evenness. They are more than new variables do without, so that
 /// a small change in one's stalls moves nothing.
 pub fn unsteady_holders(cluster: &Cluster, costs: &Costs) -> BTreeSet<MachineId> {
-    latest_holders(cluster, costs, SHUNNED_LATENESS / 2.0, |count| count * 2 / 3)
+    let machines = machines_of(holders(cluster));
+    let (least, most) = match machines.len() {
+        count @ FEWEST_HOLDERS_TO_CHOOSE_AMONG.. => (SHUNNED_LATENESS, count * 2 / 3),
+        count => (stalled_lateness(&machines, costs), count / HOLDERS_FOR_EACH_STALLED * 2),
+    };
+    latest(machines, costs, least / 2.0, most)
 }
 
-fn latest_holders(
-    cluster: &Cluster,
-    costs: &Costs,
-    least_lateness: f64,
-    most: impl Fn(usize) -> usize,
-) -> BTreeSet<MachineId> {
-    let mut machines = machines_of(holders(cluster));
-    let most = if machines.len() < FEWEST_HOLDERS_TO_CHOOSE_AMONG { 0 } else { most(machines.len()) };
-    machines.retain(|&machine| costs.measure(machine).lateness > least_lateness);
+fn stalled_lateness(machines: &[MachineId], costs: &Costs) -> f64 {
+    let median = quantile(machines.iter().map(|&machine| costs.measure(machine).lateness).collect(), 0.5);
+    STALLED_LATENESS.max(STALLED_FACTOR * median.unwrap_or(0.0))
+}
+
+fn latest(mut machines: Vec<MachineId>, costs: &Costs, least: f64, most: usize) -> BTreeSet<MachineId> {
+    machines.retain(|&machine| costs.measure(machine).lateness > least);
     machines.sort_by_key(|&machine| Reverse(costs.measure(machine).lateness.to_bits()));
     machines.into_iter().take(most).collect()
 }

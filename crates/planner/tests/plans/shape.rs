@@ -498,3 +498,22 @@ fn a_new_table_leaves_out_the_few_holders_that_stall_most_unless_the_plan_is_to_
     let (wide, _) = plan_with(&step, &cluster, Placer::Wide, &costs).unwrap();
     assert_eq!(wide.machines.values().map(|part| part.tasks.len()).sum::<usize>(), 160 + 64);
 }
+
+#[test]
+fn of_ten_holders_two_at_most_are_left_out_and_only_if_they_stand_out() {
+    let (step, cluster) = (Ranker::FULL.step(), cluster(80, 400, 8));
+    let left_out = |lateness: [f64; 10]| {
+        let costs = Costs { measures: crate::late(lateness.map(|ms| ms * 1e-3)), ..between_hosts() };
+        let (_, homes) = plan_with(&step, &cluster, Placer::Cost, &costs).unwrap();
+        let (used, unsteady) = (
+            BTreeSet::from_iter(homes.iter().flat_map(|it| it.iter()).map(|task| task.machine.0)),
+            stepwise_planner::unsteady_holders(&cluster, &costs),
+        );
+        let left = Vec::from_iter((0..10).filter(|machine| !used.contains(machine)));
+        assert!(left.iter().all(|&it| unsteady.contains(&MachineId(it))), "levelling would undo it");
+        left
+    };
+    assert_eq!(left_out([2.2, 0.1, 0.0, 0.1, 0.2, 0.0, 1.5, 0.3, 0.1, 3.0]), [0, 9]);
+    assert_eq!(left_out([0.8, 0.1, 0.0, 0.1, 0.2, 0.0, 0.1, 0.3, 0.1, 3.0]), [9]);
+    assert_eq!(left_out([2.2, 1.1, 1.0, 1.1, 1.2, 1.0, 1.5, 1.3, 1.1, 3.0]), [0; 0]);
+}
