@@ -19,7 +19,7 @@ from stepwise._local import executable
 from stepwise.bench import BENCHMARKS, Options, churn, harness
 from stepwise.bench.__main__ import main
 from stepwise.bench.clicks import FEATURES, Clicks, GraphDraws, NumpyDraws, zipf_ranks
-from stepwise.bench.figures import Meter
+from stepwise.bench.figures import Meter, backups
 from stepwise.bench.night import pauses
 from stepwise.bench.site import open_site
 
@@ -41,6 +41,14 @@ def cluster():
 def bench(capsys, cluster, *arguments: str) -> tuple[int, dict]:
     status = main([*SMALL, f"--connect={cluster.address}", *arguments])
     return status, json.loads(capsys.readouterr().out.splitlines()[-1])
+
+
+def test_backups_are_reported_as_shares_of_steps_and_of_results():
+    keys = "machine", "steps", "repeated", "transfers", "from_backups"
+    counts = [("a", 100, 40, 1000, 250), ("b", 60, 0, 600, 0), ("c", 0, 0, 0, 0)]
+    found = backups([dict(zip(keys, count, strict=True)) for count in counts])
+    assert found == {"work_repeated": 0.25, "finished_itself": {"a": 0.75, "b": 1.0}}
+    assert backups([]) == {}
 
 
 def test_the_command_starts_its_own_cluster_and_reports_every_figure():

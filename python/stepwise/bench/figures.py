@@ -136,7 +136,7 @@ def plan(record: Record) -> dict[str, Any]:
 
 
 def backups(tallies: Sequence[Mapping[str, Any]]) -> dict[str, Any]:
-    """Of the machines that had backups: the share of their steps that ran twice, and of each one's results that came first."""
+    """Of machines with backups: the share of their steps that ran twice, and of results that came first."""
     steps = sum(tally["steps"] for tally in tallies)
     if not steps:
         return {}
