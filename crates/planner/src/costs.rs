@@ -48,6 +48,8 @@ pub struct Costs {
     pub network_bytes_per_second: f64,
     /// The same, if its own processor time were the only limit.
     pub socket_bytes_per_second: f64,
+    /// Owners that would hear from more machines than this are given a further level of relays.
+    pub most_peers_of_owners: usize,
     /// How many steps a client keeps in flight.
     pub steps_in_flight: u32,
     /// Whether its steps mostly follow one another, with no other plan writing their variables in between.
@@ -126,6 +128,7 @@ impl Default for Costs {
             frame_latency_seconds: 100e-6,
             network_bytes_per_second: 2e9,
             socket_bytes_per_second: 2e9,
+            most_peers_of_owners: 128,
             steps_in_flight: 16,
             runs_in_succession: true,
             shared_cores: None,

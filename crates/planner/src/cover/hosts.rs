@@ -37,18 +37,22 @@ pub(crate) fn choose_hosts(
     // A guest would hold up the chain on a machine that owns rows.
     hosts.sort_by_key(|host| (parts.get(host).map(|part| part.is_bound), unsteadiness(host)));
     let idle = hosts.partition_point(|host| !parts.contains_key(host));
-    let busy = hosts[idle..].iter().filter(|host| !parts[host].nodes.is_empty()).count();
+    let busy = hosts[idle..].iter().filter(|host| !parts[host].tasks.is_empty()).count();
     let most_idle = most_machines.saturating_sub(busy).min(idle);
     hosts.drain(most_idle..if is_always_awake { hosts.len() } else { idle });
 
-    let chooser =
-        Chooser { cluster, placement, pins, steps: fit.most_in_flight.min(costs.steps_in_flight), fit };
+    let chooser = Chooser {
+        parts,
+        cluster,
+        placement,
+        pins,
+        steps: fit.most_in_flight.min(costs.steps_in_flight),
+        fit,
+    };
     let mut backups = Vec::new();
     // Launches pass only through the machines that a commit waits for.
     for &part in free.iter().rev().take(bound.len() * MOST_FAN_OUT / 2) {
-        if let Some(at) =
-            hosts.iter().position(|&host| host != part && chooser.suits(host, part, &parts[&part]))
-        {
+        if let Some(at) = hosts.iter().position(|&host| host != part && chooser.suits(host, part)) {
             let host = hosts.remove(at);
             backups.push(Backup { part, host, is_always_awake });
         }
@@ -58,6 +62,7 @@ pub(crate) fn choose_hosts(
 }
 
 struct Chooser<'a> {
+    parts: &'a BTreeMap<MachineId, Part>,
     cluster: &'a Cluster,
     placement: &'a Placement,
     pins: &'a Pins<'a>,
@@ -68,19 +73,22 @@ struct Chooser<'a> {
 
 impl Chooser<'_> {
     /// Whether the host has a task like each of the part's under the same index, which the constraints allow and which has room.
-    fn suits(&self, host: MachineId, machine: MachineId, part: &Part) -> bool {
-        part.nodes.iter().all(|(&index, nodes)| {
+    fn suits(&self, host: MachineId, machine: MachineId) -> bool {
+        self.parts[&machine].tasks.iter().all(|(&index, guest)| {
             let [own, other] = [machine, host].map(|machine| TaskId { machine, index });
             let (Some(from), Some(to)) = (self.task(own), self.task(other)) else { return false };
+            let resident = self.parts.get(&host).and_then(|part| part.tasks.get(&index));
+            let needed_bytes = (self.fit.needs(own) + self.fit.needs(other))
+                .saturating_mul(self.steps.into())
+                .saturating_add(guest.window_bytes)
+                .saturating_add(resident.map_or(0, |it| it.window_bytes));
             to.spec.kind == from.spec.kind
                 && !to.spare
-                && nodes.iter().all(|&node| self.pins.allow(self.pins.anchor(node), &from.spec, &to.spec))
-                && steps_that_fit(
-                    self.cluster,
-                    self.placement,
-                    other,
-                    self.fit.needs(own) + self.fit.needs(other),
-                ) >= self.steps
+                && needed_bytes <= free_bytes(self.cluster, self.placement, other)
+                && guest
+                    .nodes
+                    .iter()
+                    .all(|&node| self.pins.allow(self.pins.anchor(node), &from.spec, &to.spec))
         })
     }
 
@@ -104,12 +112,11 @@ pub(crate) fn count_guests(
         for needs in [&mut fit.step.by_task, &mut fit.step.apart_from_writes] {
             *needs.entry(other).or_default() += bytes;
         }
-        fit.most_in_flight =
-            fit.most_in_flight.min(steps_that_fit(cluster, placement, other, fit.needs(other)));
+        let steps = free_bytes(cluster, placement, other).checked_div(fit.needs(other)).unwrap_or(u64::MAX);
+        fit.most_in_flight = steps.min(fit.most_in_flight.into()) as u32;
     }
 }
 
-fn steps_that_fit(cluster: &Cluster, placement: &Placement, task: TaskId, bytes: u64) -> u32 {
-    let free_bytes = cluster.position(task).map_or(0, |at| placement.free_bytes[at]);
-    free_bytes.checked_div(bytes).unwrap_or(u64::MAX).try_into().unwrap_or(u32::MAX)
+fn free_bytes(cluster: &Cluster, placement: &Placement, task: TaskId) -> u64 {
+    cluster.position(task).map_or(0, |at| placement.free_bytes[at])
 }

@@ -2,10 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use stepwise_graph::ops::ReadBatch;
 use stepwise_graph::{NodeId, Pure};
 use stepwise_program::{Action, Backup, MachineId, Place};
 
 use crate::net::{Net, Size, WireId, Wires, Work};
+
+/// A reader holds the window that it is in and the next, and its pages and footers are taken to be as large as both.
+const WINDOWS_OF_A_READER: u64 = 4;
 
 /// What each machine of a plan does.
 pub(crate) struct Parts(pub BTreeMap<MachineId, Part>);
@@ -14,17 +18,32 @@ pub(crate) struct Parts(pub BTreeMap<MachineId, Part>);
 pub(crate) struct Part {
     /// Whether it keeps something between steps, or does what no other machine can or may.
     pub is_bound: bool,
-    /// The nodes that each of its tasks has work for.
-    pub nodes: BTreeMap<u16, BTreeSet<NodeId>>,
+    /// By index.
+    pub tasks: BTreeMap<u16, TaskPart>,
 }
 
-pub(crate) fn find_parts(net: &Net, root: MachineId) -> Parts {
+#[derive(Default)]
+pub(crate) struct TaskPart {
+    /// The nodes that it has work for.
+    pub nodes: BTreeSet<NodeId>,
+    /// About what it holds of the files that it reads.
+    pub window_bytes: u64,
+}
+
+/// A second reader of a bucket doubles what is downloaded, so parts that read one are bound unless backups have been `asked_for`.
+pub(crate) fn find_parts(net: &Net, root: MachineId, asked_for: bool) -> Parts {
     let mut parts = BTreeMap::from([(root, Part { is_bound: true, ..Part::default() })]);
     for work in &net.work {
         let part = parts.entry(work.place.machine()).or_default();
-        part.is_bound |= is_bound(work);
+        part.is_bound |= is_bound(work, asked_for);
         if let Place::Task(task) = work.place {
-            part.nodes.entry(task.index).or_default().extend(work.action.as_ref().map(|_| work.node));
+            let task = part.tasks.entry(task.index).or_default();
+            task.nodes.extend(work.action.as_ref().map(|_| work.node));
+            if let Some(Action::Compute(Pure::ReadBatch(ReadBatch { dataset }))) = &work.action {
+                let batches = u64::from(dataset.window_rows.div_ceil(dataset.batch_rows.max(1)));
+                let bytes = net.bytes(work.outputs()).saturating_mul(WINDOWS_OF_A_READER * batches);
+                task.window_bytes = task.window_bytes.saturating_add(bytes);
+            }
         }
     }
     Parts(parts)
@@ -39,8 +58,12 @@ pub(crate) fn tie_loose_ends(net: &mut Net, backups: &[Backup], root: MachineId)
     net.work.len() > before
 }
 
-fn is_bound(work: &Work) -> bool {
+fn is_bound(work: &Work, may_download_twice: bool) -> bool {
     match &work.action {
+        // Any machine may be given a replica, and so has to have its files.
+        Some(Action::Compute(Pure::ReadBatch(read))) => {
+            read.dataset.folder.starts_with("s3://") && !may_download_twice
+        }
         Some(Action::Compute(pure)) if !pure.is_repeatable() => true,
         Some(Action::Recall { .. } | Action::Preview { .. } | Action::Feed(_) | Action::ReadUpload(_)) => {
             true

@@ -33,7 +33,7 @@ impl Drafter<'_> {
         }
         let most_machines = asked.and_then(|it| it.machines).map_or(usize::MAX, |it| it as usize);
         let (parts, setting) =
-            (cover::find_parts(&draft.net, placement.root), (self.flow, self.cluster, placement));
+            (cover::find_parts(&draft.net, placement.root, !is_open), (self.flow, self.cluster, placement));
         let backups = cover::choose_hosts((cover, most_machines), &parts, setting, &self.pins, &draft.fit);
         if is_open
             && (backups.is_empty()

@@ -83,7 +83,7 @@ fn others_wait_for_all_of(machine: MachineId, part: &MachinePlan) {
                 Action::Keep(_) | Action::Recall { .. } | Action::Preview { .. } => {
                     panic!("it has registers")
                 }
-                Action::Compute(pure) => assert!(pure.is_repeatable()),
+                Action::Compute(pure) => assert!(pure.is_repeatable() || matches!(pure, Pure::ReadBatch(_))),
                 action => assert!(action.shard().is_none()),
             }
         }

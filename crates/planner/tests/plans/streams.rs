@@ -1,8 +1,10 @@
 //! Long streams of steps equal the serial run, whatever the order of their messages.
 
+use std::collections::BTreeSet;
+
 use stepwise_graph::Step;
 use stepwise_planner::{Cluster, Costs, Plan, Request};
-use stepwise_program::{ExchangeForm, Homes, MachineId, Placer};
+use stepwise_program::{Action, ExchangeForm, Homes, MachineId, Placer};
 use stepwise_protocol::coverage::{Probe, take_hits};
 
 use crate::equivalence::{odd_costs, random_cluster, seeds};
@@ -10,7 +12,7 @@ use crate::models::Ranker;
 use crate::pipeline::Pipeline;
 use crate::random_graph::{ROWS, Rng, feeds, random_step, random_step_with_copies_and_cuts};
 use crate::random_trainer::{TABLE_ROWS, random_trainer};
-use crate::validate::validate;
+use crate::validate::{instructions, validate};
 use crate::{cluster, plan_with};
 
 const STEPS: usize = 24;
@@ -81,10 +83,26 @@ fn of_random_graphs() {
 }
 
 #[test]
-fn of_a_table_with_nested_owners_among_hundreds_of_machines() {
+fn of_a_table_with_two_levels_of_owners() {
+    run_nested_owners(&Costs::default(), 2);
+}
+
+#[test]
+fn of_a_table_with_three_levels_of_owners() {
+    run_nested_owners(&Costs { most_peers_of_owners: 16, ..Costs::default() }, 3);
+}
+
+fn run_nested_owners(costs: &Costs, levels: usize) {
     let step = Ranker { towers: 260, shards: 40, rows: 20_000, hidden: 4, ..Ranker::FULL }.step();
     let placer = Placer::CostWith(ExchangeForm::Nested);
-    let (plan, homes) = plan_with(&step, &cluster(40, 260, 1), placer, &Costs::default()).unwrap();
+    let (plan, homes) = plan_with(&step, &cluster(40, 260, 1), placer, costs).unwrap();
+    let strides = instructions(&plan).filter_map(|(_, it)| match it.action {
+        Action::Reroute(_, routing) | Action::RouteToOwners(routing) => {
+            (routing.targets > 1).then_some(routing.stride)
+        }
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(strides).len(), levels, "each level divides the owners further");
     assert!(plan.description.contains("update 'table'"), "{}", plan.description);
     Pipeline::new(&step, &[plan], &homes).run(&vec![(0, Vec::new()); 8], 8, Vec::new(), &mut Rng(1));
     assert!(take_hits().count(Probe::RowServedByItsOwner) > 0);

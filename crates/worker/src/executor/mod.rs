@@ -117,8 +117,12 @@ impl Executor {
 
     /// Takes the program of one of the plan's guests, after its own if it has one.
     pub fn install_guest(&mut self, plan: PlanId, seat: Seat, program: Program) {
-        let runs_anywhere =
-            |action: &Action| !matches!(action, Action::Compute(pure) if !pure.is_repeatable());
+        let runs_anywhere = |action: &Action| match action {
+            Action::Compute(pure) => {
+                pure.is_repeatable() || matches!(pure, stepwise_graph::Pure::ReadBatch(_))
+            }
+            _ => true,
+        };
         assert!(
             program.instructions.iter().all(|it| runs_anywhere(&it.action)),
             "only what is deterministic runs twice"

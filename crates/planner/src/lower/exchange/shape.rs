@@ -36,7 +36,11 @@ impl Breadth {
 
     /// Whether one hop would give some machine too many peers.
     pub fn needs_relays(self) -> bool {
-        self.can_have_relays() && self.leaves.max(self.ends) > MOST_PEERS
+        self.exceeds(MOST_PEERS)
+    }
+
+    fn exceeds(self, most_peers: usize) -> bool {
+        self.can_have_relays() && self.leaves.max(self.ends) > most_peers
     }
 
     /// Whether it needs relays, or else has many leaves and is in a plan that prefers them.
@@ -60,13 +64,13 @@ impl Breadth {
     }
 
     /// One level of relays if there is a radix for it, and then as many as are needed.
-    fn levels(self, radix: Option<usize>) -> Vec<Level> {
-        let Some(radix) = radix.or(self.needs_relays().then(|| self.radix())) else { return Vec::new() };
+    fn levels(self, radix: Option<usize>, most_peers: usize) -> Vec<Level> {
+        let Some(radix) = radix.or(self.exceeds(most_peers).then(|| self.radix())) else { return Vec::new() };
         let (count, sets) = (self.leaves.div_ceil(radix), self.sets(radix));
         // A few groups to spare, or the loss of a few machines could double the size of all.
         let groups = count + count.div_ceil(8).min(count - 1);
         let rest = Self { leaves: count, ends: self.ends.div_ceil(sets) };
-        [vec![Level::Relays { groups, sets }], rest.levels(None)].concat()
+        [vec![Level::Relays { groups, sets }], rest.levels(None, most_peers)].concat()
     }
 
     fn can_have_relays(self) -> bool {
@@ -88,7 +92,10 @@ impl Breadth {
 impl Shape {
     /// Toward the machines that hold shards.
     pub fn to_holders(breadth: Breadth, holders: Vec<Place>, is_relayed: bool) -> Self {
-        Self { levels: breadth.levels(is_relayed.then(|| breadth.radix())), ends: Ends::At(holders) }
+        Self {
+            levels: breadth.levels(is_relayed.then(|| breadth.radix()), MOST_PEERS),
+            ends: Ends::At(holders),
+        }
     }
 
     /// Toward owners on the leaves' own machines. A hash divides ids among them, so all of a level's sets are alike.
@@ -108,8 +115,10 @@ impl Shape {
         // The same machines are at both ends, so they have the fewest frames when each level divides the owners alike.
         let (breadth, even) =
             (Breadth { leaves: machines, ends: wanted }, wanted.next_power_of_two().ilog2().div_ceil(2));
-        let levels =
-            breadth.levels(is_nested.then(|| breadth.radix().max(1 << even.min((machines / 2).ilog2()))));
+        let levels = breadth.levels(
+            is_nested.then(|| breadth.radix().max(1 << even.min((machines / 2).ilog2()))),
+            costs.most_peers_of_owners,
+        );
         let sets = |level: &Level| if let Level::Relays { sets, .. } = level { *sets } else { 1 };
         let sets: usize = levels.iter().map(sets).product();
         Self { levels, ends: Ends::Among(wanted / sets * sets) }
