@@ -27,7 +27,6 @@ def test_each_setting_gives_the_serial_result():
         sw.Exchange(form="flat", owners=2, machines="all"),
         sw.Exchange(form="flat", owners=2, cover="pairs"),
         sw.Exchange(form="flat", owners=2, owners_on="idle", cover="backups"),
-        sw.Exchange(form="flat", owners_on="holders", cover="backups"),
         sw.Exchange(form="striped", machines=4, cover="backups"),
     ]
     with sw.local(2, 8, machines=10) as cluster:

@@ -70,7 +70,6 @@ fn placer(name: &str) -> Placer {
         "pairs" => flat(Cover::Pairs, OwnersOn::Replicas),
         "backups" => flat(Cover::Backups, OwnersOn::Replicas),
         "apart" => flat(Cover::Backups, OwnersOn::Idle),
-        "holders" => flat(Cover::Backups, OwnersOn::Holders),
         _ => panic!("there is no placer {name}"),
     }
 }

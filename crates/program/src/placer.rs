@@ -81,8 +81,6 @@ pub enum OwnersOn {
     Replicas,
     /// The steadiest of all, which replicas leave to them if there are enough others.
     Idle,
-    /// Those that hold the tables.
-    Holders,
 }
 
 /// What repeats the work of a machine's replicas, so that a step need not wait for that machine.

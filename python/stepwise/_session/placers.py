@@ -9,7 +9,7 @@ from typing import Literal
 from stepwise.errors import InvalidRequest
 
 FORMS = ("direct", "striped", "flat", "nested")
-SEATS = ("replicas", "idle", "holders")
+SEATS = ("replicas", "idle")
 COVERS = ("none", "pairs", "backups")
 PLACERS = ("cost", "wide", "greedy", "round_robin", *FORMS)
 _ALL_MACHINES = 2**32 - 1
@@ -28,7 +28,7 @@ class Exchange:
     owners: int | None = None
     """How many machines are owners, in the last two forms."""
     owners_on: str | None = None
-    """Whether those are machines that run `"replicas"`, `"idle"` ones, or the tables' `"holders"`."""
+    """Whether those are machines that run `"replicas"`, or `"idle"` ones."""
     machines: int | Literal["all"] | None = None
     """The most machines that run replicas."""
     cover: str | None = None

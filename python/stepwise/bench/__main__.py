@@ -115,7 +115,7 @@ def parser() -> argparse.ArgumentParser:
     )
     add("--machines-used", type=COUNT, metavar="N", help="run replicas on at most so many machines")
     add("--owners", type=COUNT, metavar="N", help="of a flat or nested exchange")
-    add("--owners-on", choices=["replicas", "idle", "holders"], help="the machines that those are")
+    add("--owners-on", choices=["replicas", "idle"], help="the machines that those are")
     add("--cover", choices=["none", "pairs", "backups"], help="what repeats a late machine's replicas")
     add("--users", type=COUNT, metavar="N", help="in the crowd, or clients in the swarm; default %(default)s")
     add(

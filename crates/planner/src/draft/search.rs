@@ -104,7 +104,7 @@ impl Drafter<'_> {
                     leaves_rows,
                     thinning: rng.below(4) as i8 - 1,
                     owners: None,
-                    owners_on: [OwnersOn::Replicas, OwnersOn::Idle, OwnersOn::Holders][Rng(!seed).below(3)],
+                    owners_on: [OwnersOn::Replicas, OwnersOn::Idle][Rng(!seed).below(2)],
                     cover: [Cover::Pairs, Cover::Backups, Cover::None][rng.below(3)],
                 }])
             }

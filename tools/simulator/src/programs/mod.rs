@@ -187,7 +187,7 @@ impl Workspace {
         use ExchangeForm::{Direct, Flat, Nested, Striped};
         let recipe = |random: &mut Random| {
             let exchange = Exchange {
-                owners_on: Some(random.one_of([OwnersOn::Replicas, OwnersOn::Idle, OwnersOn::Holders])),
+                owners_on: Some(random.one_of([OwnersOn::Replicas, OwnersOn::Idle])),
                 form: Some(random.one_of([Direct, Flat, Flat, Nested, Striped])),
                 owners: Some(random.one_of([1, 1, 2])),
                 machines: Some(random.one_of([4, Exchange::ALL_MACHINES])),

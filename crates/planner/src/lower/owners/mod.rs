@@ -132,14 +132,11 @@ impl Lowering<'_> {
                 && (form == ExchangeForm::Nested || !family.can_have(form));
             let shape =
                 Shape::to_owners(family.machines(), (is_nested, self.choices), bytes, self.flow.costs);
-            match (self.choices.owners_on, ownable.holders_of(family)) {
-                (OwnersOn::Idle, _) => {
+            match self.choices.owners_on {
+                OwnersOn::Idle => {
                     shape.ending_on(self.placement.idle_machines(self.cluster, self.flow.costs))
                 }
-                (OwnersOn::Holders, Some(holders)) if !is_nested => {
-                    Shape::straight_to(holders.iter().copied().map(Place::Agent))
-                }
-                _ => shape,
+                OwnersOn::Replicas => shape,
             }
         };
         let network = Network { tree: self.tree(&leaves, shape.clone()), shape, bytes };

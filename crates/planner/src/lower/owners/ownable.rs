@@ -100,11 +100,6 @@ impl Ownable {
         &self.holders[&family.spread]
     }
 
-    /// The same, if they are several.
-    pub(super) fn holders_of(&self, family: &Family) -> Option<&BTreeSet<MachineId>> {
-        self.holders.get(&family.spread).filter(|it| it.len() > 1)
-    }
-
     /// A line for a plan's description, or nothing if the plan has no owners.
     pub fn describe(&self, flow: &Flow, choices: Choices) -> String {
         let served = Vec::from_iter(self.families_in(choices).flat_map(|family| &family.served));
