@@ -175,11 +175,10 @@ impl Placement {
         towers
     }
 
-    /// The seconds that the replicas take on an average machine, and those that a step loses to late machines.
+    /// The seconds that the replicas take on an average machine, and those that a step loses to the latest of theirs.
     fn work_and_stalls(&self, flow: &Flow) -> f64 {
         let costs = flow.costs;
-        let mut machines = BTreeMap::from_iter(self.homes.iter().flatten().map(|home| (home.machine, 1.0)));
-        let mut seconds = 0.0;
+        let (mut machines, mut seconds) = (BTreeMap::new(), 0.0);
         for (_, spread, tower) in self.towers(flow) {
             let cores =
                 costs.machine_cores.map_or(usize::MAX, |cores| cores as usize * count_machines(spread));

@@ -1,13 +1,18 @@
 //! What a step loses to the latest of its machines, and how much of that their backups win back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use stepwise_graph::TaskKind;
 use stepwise_program::{Backup, MachineId};
 
 use super::model::{Kind, Model};
-use crate::Costs;
 use crate::costs::LATENESS_NORM;
+use crate::{Cluster, Costs};
 
+/// Backups that have to be woken leave this share of what their machines' stalls cost. It is fitted to 50 real machines.
+const LEFT_BY_BACKUPS: f64 = 0.4;
+/// Where rows have owners, a stall of their holders is spread over about this many steps.
+const STEPS_OF_SLACK: f64 = 5.0;
 /// However late its machines are, a step loses at most this share of its usual time to those whose backups have to be woken.
 const WAKING_SHARE: f64 = 0.5;
 /// Backups that sleep make a calm step this much longer, for the transfers that are kept and compared and for false alarms.
@@ -15,17 +20,29 @@ const COST_OF_BACKUPS: f64 = 0.04;
 
 impl Model {
     /// The seconds that are added to a step which would otherwise take `usual` ones, and the number of machines that it has.
-    pub(super) fn lateness(&self, costs: &Costs, usual: f64) -> (f64, usize) {
+    ///
+    /// No plan can leave a machine that only holds shards. It counts by itself, or one that is very late would hide all the others.
+    pub(super) fn lateness(&self, cluster: &Cluster, costs: &Costs, usual: f64) -> (f64, usize) {
         let (machines, overlap) =
             (self.frames_on_the_chain(), f64::from(self.overlap.min(self.useful_window(costs))));
-        (lateness(&machines, &self.backups, costs, usual * overlap) / overlap, machines.len())
+        let tasks = self.places.iter().filter_map(|&place| cluster.task(place));
+        let machines_of = |kind| {
+            BTreeSet::from_iter(tasks.clone().filter(|it| it.spec.kind == kind).map(|it| it.id.machine))
+        };
+        let holders = &machines_of(TaskKind::Parameter) - &machines_of(TaskKind::Compute);
+        let (holding, others): (Vec<_>, Vec<_>) =
+            costs.terms_of_lateness(&machines).partition(|(machine, _)| holders.contains(machine));
+        let slack = if self.looks_ahead && self.useful_window(costs) > 1 { STEPS_OF_SLACK } else { 1.0 };
+        let [holding, others] =
+            [holding, others].map(|terms| lateness(&terms, &self.backups, costs, usual * overlap));
+        ((others + holding / slack) / overlap, machines.len())
     }
 
     /// What a step that takes about `usual` seconds would gain by these backups, which sleep. It is negative if they cost more.
-    pub(super) fn gain_from(&self, backups: &[Backup], costs: &Costs, usual: f64) -> f64 {
+    pub(super) fn gain_from(&self, backups: &[Backup], cluster: &Cluster, costs: &Costs, usual: f64) -> f64 {
         let mut covered = self.clone();
         covered.backups = backups.iter().map(|&backup| (backup.part, backup)).collect();
-        let loss = |model: &Self| model.lateness(costs, usual).0 + model.cost_of_backups(usual);
+        let loss = |model: &Self| model.lateness(cluster, costs, usual).0 + model.cost_of_backups(usual);
         loss(self) - loss(&covered)
     }
 
@@ -45,20 +62,20 @@ impl Model {
 
 /// A part that has a backup holds the chain up while both its hosts are late, and until the backup has woken.
 fn lateness(
-    frames: &BTreeMap<MachineId, f64>,
+    terms: &[(MachineId, f64)],
     backups: &BTreeMap<MachineId, Backup>,
     costs: &Costs,
     chain: f64,
 ) -> f64 {
     let (mut all, mut exposed, mut waking) = (0.0, 0.0, 0.0);
-    for (machine, term) in costs.terms_of_lateness(frames) {
+    for &(machine, term) in terms {
         let backup = backups.get(&machine);
         let both = backup.map_or(1.0, |it| (costs.unsteadiness(it.host) / chain).min(1.0));
         all += term;
         exposed += term * both.powf(LATENESS_NORM);
         waking += if backup.is_some_and(|it| !it.is_always_awake) { term } else { 0.0 };
     }
-    let waking = 1.0 / (waking.powf(-1.0 / LATENESS_NORM) + 1.0 / (WAKING_SHARE * chain));
+    let waking = 1.0 / (waking.powf(-1.0 / LATENESS_NORM) / LEFT_BY_BACKUPS + 1.0 / (WAKING_SHARE * chain));
     f64::min(all, exposed + waking.powf(LATENESS_NORM)).powf(1.0 / LATENESS_NORM)
 }
 
@@ -72,13 +89,14 @@ mod tests {
         let measures = [0.0, 0.1, 0.0, 0.1].map(|lateness| Measure { lateness, speed: 1.0 }).into();
         let (costs, part) = (Costs { measures, ..Costs::default() }, MachineId(1));
         let frames = BTreeMap::from([(MachineId(0), 1.0), (part, 1.0)]);
+        let terms = Vec::from_iter(costs.terms_of_lateness(&frames));
         let ms = |host: Option<u32>, is_always_awake| {
             let backups = host.map(|host| (part, Backup { part, host: MachineId(host), is_always_awake }));
-            (lateness(&frames, &backups.into_iter().collect(), &costs, 0.01) * 1e3).round()
+            (lateness(&terms, &backups.into_iter().collect(), &costs, 0.01) * 1e3).round()
         };
         assert_eq!(
             [ms(None, false), ms(Some(2), true), ms(Some(2), false), ms(Some(3), true)],
-            [100.0, 0.0, 5.0, 100.0]
+            [100.0, 0.0, 4.0, 100.0]
         );
     }
 }

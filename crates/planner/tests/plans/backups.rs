@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::{Pure, Step};
-use stepwise_planner::{Cluster, Costs, Plan};
+use stepwise_planner::{Cluster, Costs, Plan, Request};
 use stepwise_program::{
     Action, Backup, Cover, Exchange, ExchangeForm, Homes, Instruction, MachineId, MachinePlan, Place, Placer,
     Repeats, TaskId,
@@ -11,10 +11,12 @@ use stepwise_program::{
 
 use crate::equivalence::{odd_costs, seeds};
 use crate::models::Ranker;
+use crate::patch::Planned;
 use crate::pipeline::Pipeline;
 use crate::random_graph::{Rng, feeds};
 use crate::random_trainer::{TABLE_ROWS, random_trainer};
 use crate::shape::between_hosts;
+use crate::sketch::Sketch;
 use crate::validate::instructions;
 use crate::{cluster, late, plan_with};
 
@@ -156,6 +158,65 @@ fn every_machine_that_owns_nothing_has_a_backup_and_the_latest_has_the_steadiest
     let latest = backups.iter().max_by_key(|it| lateness(it.part.0).to_bits()).unwrap();
     assert_eq!(Some(&latest.host), others.iter().min_by_key(|it| lateness(it.0).to_bits()));
     assert!(plan.description.contains("repeat the work of 38 machines when they are late"));
+}
+
+/// Machines that are as late as real ones were, a fifth of them far later than the rest. Two holders are so many seconds late.
+fn crowded(holders_lateness: f64) -> Costs {
+    let lateness = |machine: u32| match machine {
+        3 | 7 => holders_lateness,
+        _ if machine % 5 == 4 && machine > 10 => 2e-3,
+        _ => f64::from(machine * 7 % 10) * 3e-5,
+    };
+    Costs { measures: late((0..60).map(lateness)), ..between_hosts() }
+}
+
+#[test]
+fn backups_are_chosen_where_machines_stall_and_fewer_machines_where_allowed_however_late_the_holders_are() {
+    let (step, cluster) = (Ranker::FULL.step(), cluster(80, 400, 8));
+    let one_box = Costs { shared_cores: Some(32), ..Costs::default() };
+    let (calm, homes) = plan_with(&step, &cluster, Placer::Wide, &one_box).unwrap();
+    assert!(table(&calm).backups.is_empty());
+    let homes = &Vec::from_iter(homes.into_iter().map(Some));
+    for costs in &[0.0, 0.044].map(crowded) {
+        let (step, cluster, standbys, memory_limit) = (&step, &cluster, &calm.standbys, &Default::default());
+        let request = |placer| Request { step, cluster, homes, standbys, placer, costs, memory_limit };
+        let [(wide, _), (free, _)] =
+            [Placer::Wide, Placer::Cost].map(|it| stepwise_planner::plan(&request(it)).unwrap());
+        let (recast, _) = stepwise_planner::recast(&request(Placer::Wide), &calm.precedent).unwrap();
+        let (repaired, _) = stepwise_planner::repair(&request(Placer::Wide), &wide.precedent).unwrap();
+        for plan in [&wide, &recast, &repaired] {
+            let is_covered = |machine| table(plan).backups_of(MachineId(machine)).count() == 1;
+            assert!((14..60).step_by(5).all(is_covered), "{}", plan.description);
+        }
+        let machines = BTreeSet::from_iter(free.precedent.spreads[0].1.iter().map(|task| task.machine));
+        assert!(machines.len() <= 25, "{}", free.description);
+    }
+}
+
+#[test]
+fn a_patch_keeps_the_backups_while_only_holders_change() {
+    let mut sketch = Sketch::default();
+    sketch.is_copied = true;
+    let step = Ranker { towers: 48, shards: 12, rows: 20_000, hidden: 4, ..Ranker::FULL }.step_in(sketch);
+    let placer = Placer::Exchange(flat(Cover::Backups, 2));
+    let mut planned = Planned::new(step, cluster(12, 48, 4), placer, &between_hosts());
+    let backups = table(&planned.plan).backups.clone();
+    assert_eq!(backups.len(), 10);
+    planned.patch(&[], |holders| holders.reverse()).unwrap();
+    assert_eq!(table(&planned.plan).backups, backups);
+    let patch = planned.lose(&[backups[0].part.0]).unwrap();
+    assert!(patch.is_provisional && table(&planned.plan).backups.is_empty());
+    planned.run(0, &mut Rng(1));
+}
+
+#[test]
+fn a_backup_is_only_on_tasks_that_the_constraint_allows() {
+    let (mut sketch, cluster) = (Sketch::default(), cluster(4, 32, 2));
+    sketch.context.constraint.tasks = (8..24).map(|n| format!("compute-{n}")).collect();
+    let step = Ranker { towers: 16, shards: 4, rows: 20_000, hidden: 4, ..Ranker::FULL }.step_in(sketch);
+    let (plan, _) = covered(&step, &cluster, flat(Cover::Backups, 2), &between_hosts());
+    assert_eq!(table(&plan).backups.len(), 6);
+    assert!(table(&plan).backups.iter().all(|it| (6..14).contains(&it.host.0)));
 }
 
 fn owns(plan: &Plan, machine: MachineId) -> bool {

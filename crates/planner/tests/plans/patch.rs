@@ -55,7 +55,7 @@ impl Planned {
     }
 
     /// Also requires that each machine that is not rewritten gets the same part by readdressing its old one.
-    fn patch(&mut self, lost: &[u32], change: impl FnMut(&mut Vec<TaskId>)) -> Option<Patch> {
+    pub fn patch(&mut self, lost: &[u32], change: impl FnMut(&mut Vec<TaskId>)) -> Option<Patch> {
         let ((homes, standbys), old) = (self.holders(change), self.plan.clone());
         let mut left = self.cluster.clone();
         left.tasks.retain(|task| !lost.contains(&task.id.machine.0));
@@ -85,7 +85,7 @@ impl Planned {
         Some(patch)
     }
 
-    fn run(self, rows: usize, rng: &mut Rng) {
+    pub fn run(self, rows: usize, rng: &mut Rng) {
         let requests: Vec<_> = (0..12).map(|_| (0, feeds(&self.step, 8, rows, rng))).collect();
         Pipeline::new(&self.step, &[self.plan], &self.homes).run(&requests, 16, Vec::new(), rng);
     }
