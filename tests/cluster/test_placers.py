@@ -63,7 +63,11 @@ def test_backups_read_the_same_rows_of_the_files(tmp_path, cover):
         loss = sw.replicate(lambda: sw.square(table[data.batch()["id"]] @ weights - 1), 12)().mean()
         return session.compile(loss, sw.optim.Adagrad().minimize(loss), placer=placer)
 
-    with sw.local(2, 6, machines=8) as cluster, cluster.session() as session, sw.serial() as serial:
+    with (
+        sw.local(2, 6, machines=8, read_roots=[tmp_path]) as cluster,
+        cluster.session() as session,
+        sw.serial() as serial,
+    ):
         step, found = compile_reader(session, sw.Exchange(form="striped", machines="all", cover=cover)), []
 
         def backups_have_won_often():

@@ -35,10 +35,10 @@ impl Drafter<'_> {
         let (parts, setting) =
             (cover::find_parts(&draft.net, placement.root, !is_open), (self.flow, self.cluster, placement));
         let backups = cover::choose_hosts((cover, most_machines), &parts, setting, &self.pins, &draft.fit);
-        if is_open
-            && (backups.is_empty()
-                || !draft.model().is_quicker_with(&backups, self.cluster, self.request.costs))
-        {
+        // Backups take links and memory, so a guess at stalls that nobody has seen is not enough.
+        let costs = self.request.costs;
+        let has_stalls = backups.iter().any(|backup| costs.measure(backup.part).lateness > 0.0);
+        if is_open && !(has_stalls && draft.model().is_quicker_with(&backups, self.cluster, costs)) {
             return uncovered(draft);
         }
         if cover::tie_loose_ends(&mut draft.net, &backups, placement.root) {
