@@ -30,7 +30,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [The coordinator runs ahead of its log](coordinator-ahead-of-the-log.md)
 - [Checkpoints that stay, and forks](names-and-forks.md), and [deltas for serving](deltas-for-serving.md)
 - [History and keys](history-as-a-tree.md), and [the outline that a loop starts from](an-outline-of-the-history.md)
-- [Stopping a loop and publishing its saves](stopping-and-publishing.md), and [following files as they land](following-files.md)
+- [Stopping a loop and publishing its saves](stopping-and-publishing.md), [following files as they land](following-files.md), and [writing predictions](predictions.md)
 - [Steps that overtake each other](overtaking.md), [reads and scores beside training](reads-beside-training.md), and [priorities](priorities.md)
 - [A long step among failing ones](sheltering-long-steps.md)
 - [Aborting one attempt](aborting-one-attempt.md)

@@ -5,6 +5,7 @@ import importlib as _importlib
 from stepwise import data, init, launch, layers, metrics, nn, optim, random, schedules, serving
 from stepwise._core import __version__
 from stepwise._evaluate.evaluate import Evaluation, evaluate
+from stepwise._evaluate.predict import Prediction, predict
 from stepwise._fit.fit import fit
 from stepwise._fit.publication import Publication
 from stepwise._fit.report import FitReport
@@ -154,7 +155,7 @@ __all__ = [
     "when",
     "while_loop",
 ]  # fmt: skip
-__all__ += ["Cause", "Evaluation", "Exchange", "Keyed", "SlowStep", "evaluate"]
+__all__ += ["Cause", "Evaluation", "Exchange", "Keyed", "Prediction", "SlowStep", "evaluate", "predict"]
 __all__ += _creation.__all__
 __all__ += _einsum.__all__
 __all__ += _elementwise.__all__

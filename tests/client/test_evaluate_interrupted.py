@@ -10,7 +10,7 @@ from test_evaluate_beside_changes import scoring
 from waiting import eventually
 
 import stepwise as sw
-from stepwise._evaluate import evaluate
+from stepwise._evaluate import scoring as shared
 from stepwise.metrics import LogLoss
 
 
@@ -33,8 +33,8 @@ def test_ctrl_c_waits_for_no_silent_leader(monkeypatch, when):
 
         if when == "opening":
             monkeypatch.setattr(session, "_open_other", opening)
-        monkeypatch.setattr(evaluate, "STEPS_SECONDS", 0.1)
-        monkeypatch.setattr(evaluate, "DROP_SECONDS", 0.1)
+        monkeypatch.setattr(shared, "STEPS_SECONDS", 0.1)
+        monkeypatch.setattr(shared, "DROP_SECONDS", 0.1)
         began = time.monotonic()
         try:
             with pytest.raises(KeyboardInterrupt):

@@ -86,7 +86,7 @@ class Site:
             self.cluster = self.start("cluster", layout)
 
     def start(self, name: str, layout: Layout) -> Cluster:
-        """Starts a cluster on the site's store. Its tasks may read what is in `data`."""
+        """Starts a cluster on the site's store. Its tasks may read and write what is in `data`."""
         options = self.options
         cluster = Cluster(
             self.folder / name, self.network, options.masters, options.shard_grace, self.store.url
@@ -95,7 +95,7 @@ class Site:
         self._clusters.append(cluster)
         # Several threads would otherwise make the same credentials at once.
         cluster.credentials_of("ada")
-        flags = [*layout.agent_flags, f"--read-root={self.data}"]
+        flags = [*layout.agent_flags, f"--read-root={self.data}", f"--write-root={self.data}"]
         largest = tuple(map(max, zip(*layout.machines, strict=True)))
         for index, counts in enumerate([*layout.machines, *[largest] * layout.spares]):
             cluster.agent_flags = [*flags, f"--ready-file={self.ready_file(f'machine-{index}', name)}"]

@@ -13,6 +13,11 @@ pub enum DataError {
         "{0} is not under a root that this machine may read; allow one with `--read-root`, or `read_roots=` of `sw.local`"
     )]
     Forbidden(String),
+    /// The same, for a write.
+    #[error(
+        "{0} is not under a root that this machine may write; allow one with `--write-root`, or `write_roots=` of `sw.local`"
+    )]
+    Unwritable(String),
     /// A server does not answer, or is failing. It may recover.
     #[error("{place}: {reason}")]
     Unreachable {

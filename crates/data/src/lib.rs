@@ -3,7 +3,7 @@
 //! `order` says which rows a batch holds. [`Lanes`] keep the windows that hold the next few batches, and have
 //! each decoded on a thread of its own, so asking for a batch never waits. A window is read in `pieces`, whose bytes are fetched
 //! `ahead` if they are in a bucket. [`Roots`] say what may be read.
-//! A [`Watch`] tells a client what has landed in a folder.
+//! A [`Watch`] tells a client what has landed in a folder, and an [`Outbox`] writes predictions.
 //! A [`TensorRead`] fetches rows of a safetensors file under the same roots, for a warm start.
 
 mod ahead;
@@ -12,12 +12,15 @@ mod column;
 mod decoded;
 mod differences;
 mod durations;
+mod encode;
 mod error;
 mod file;
 mod footer;
 mod lane;
 mod object;
 mod order;
+mod outbox;
+mod output;
 mod page_map;
 mod pages;
 mod pieces;
@@ -35,6 +38,8 @@ mod window;
 
 pub use error::{DataError, Result};
 pub use lane::{Lanes, Loading, Waker};
+pub use outbox::Outbox;
+pub use output::Folder;
 pub use roots::Roots;
 pub use samples::{Sample, find_copy, witnesses};
 pub use survey::{Landed, Surveyed, list, survey, survey_each};

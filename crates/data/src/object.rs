@@ -90,7 +90,7 @@ pub(crate) fn wait<T>(requests: impl Future<Output = io::Result<T>>) -> io::Resu
 }
 
 /// An error is `TimedOut` if the server gave no answer, or none but errors of its own.
-fn classify(error: object_store::Error) -> io::Error {
+pub(crate) fn classify(error: object_store::Error) -> io::Error {
     let causes = || std::iter::successors(Some(&error as &(dyn Error + 'static)), |&it| it.source());
     let is_refusal = match causes().find_map(|it| it.downcast_ref::<RetryError>()).map(RetryError::status) {
         Some(Some(status)) => matches!(status.as_u16(), 300..500) && !matches!(status.as_u16(), 408 | 429),

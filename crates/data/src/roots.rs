@@ -1,4 +1,4 @@
-//! The folders and S3 prefixes that graphs may read under.
+//! The folders and S3 prefixes that graphs may read under, or write under.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
@@ -10,6 +10,7 @@ use stepwise_checkpoint::Bucket;
 use url::Url;
 
 use crate::object::Object;
+use crate::output::{Folder, Held, unwritable};
 use crate::watchdog::{Watchdog, blocking};
 use crate::{DataError, Result};
 
@@ -81,6 +82,18 @@ impl Roots {
         Object::in_buckets(found.collect::<Result<_>>()?)
     }
 
+    /// A folder that is there, or a bucket's prefix, to write in.
+    pub fn folder(&self, place: &str) -> Result<Folder> {
+        let held = || {
+            if place.starts_with("s3://") {
+                let (bucket, prefix) = self.bucket_of(&format!("{place}/"))?;
+                return check_outside_stores(place, prefix.as_ref()).map(|()| Held::Bucket(bucket, prefix));
+            }
+            self.hold(place).map(Held::Local)
+        };
+        Ok(Folder { place: place.into(), held: held().map_err(unwritable)? })
+    }
+
     /// The bucket, and the name in it.
     pub(crate) fn bucket_of(&self, place: &str) -> Result<(Arc<Bucket>, object_store::path::Path)> {
         let under = |(root, bucket): &(String, Arc<Bucket>)| {
@@ -91,9 +104,17 @@ impl Roots {
         self.buckets.iter().find_map(under).ok_or_else(|| DataError::Forbidden(place.into()))
     }
 
+    fn open_file(&self, place: &str) -> Result<File> {
+        let (held, failed) = (self.hold(place)?, |error| DataError::file(place, error));
+        if !held.metadata().map_err(failed)?.is_file() {
+            return Err(DataError::file(place, "it is not a plain file"));
+        }
+        File::open(format!("/proc/self/fd/{}", held.as_raw_fd())).map_err(failed)
+    }
+
     /// The system is asked where the file is only once it is held, so no link or rename can come between the
     /// check and the reading. Until then it is held by `O_PATH`, which neither opens a device nor waits on a pipe.
-    fn open_file(&self, place: &str) -> Result<File> {
+    fn hold(&self, place: &str) -> Result<File> {
         let (path, forbidden) = (Path::new(place), || DataError::Forbidden(place.into()));
         let failed = |error| DataError::file(place, error);
         if !path.is_absolute() || path.components().any(|part| part == Component::ParentDir) {
@@ -105,16 +126,11 @@ impl Roots {
                 nearest.and_then(|above| above.canonicalize().ok()).is_some_and(|at| self.holds(&at, path));
             if is_inside { failed(error) } else { forbidden() }
         })?;
-        let handle = format!("/proc/self/fd/{}", held.as_raw_fd());
-        let real = fs::read_link(&handle).map_err(failed)?;
+        let real = fs::read_link(format!("/proc/self/fd/{}", held.as_raw_fd())).map_err(failed)?;
         if !self.holds(&real, path) {
             return Err(forbidden());
         }
-        check_outside_stores(place, &real.to_string_lossy())?;
-        if !held.metadata().map_err(failed)?.is_file() {
-            return Err(DataError::file(place, "it is not a plain file"));
-        }
-        File::open(handle).map_err(failed)
+        check_outside_stores(place, &real.to_string_lossy()).map(|()| held)
     }
 
     /// Whether `real`, which `named` led to, is under a root. The likely roots are asked first, since any other may be hung.

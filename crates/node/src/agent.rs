@@ -94,7 +94,7 @@ impl AgentProcess {
         let task_count = tasks.len();
         let memory_bytes = own_memory(&tasks);
         let mut children = Children::new(tasks, read_roots, config.disk, forks, poll.registry())?;
-        children.python = interpreter;
+        (children.python, children.write_roots) = (interpreter, config.write_roots);
         let first_mesh_token = children.end_token();
         let mesh =
             Mesh::bind(listen, security.clone(), poll.registry(), first_mesh_token).map_err(|error| {

@@ -49,6 +49,8 @@ struct Child {
 pub(super) struct Children {
     specs: Vec<TaskSpec>,
     read_roots: Vec<String>,
+    /// Set them before any task is started.
+    pub(super) write_roots: Vec<String>,
     disk: Option<PathBuf>,
     /// The interpreter for users' own code, if tasks may run any. Set it before any is started.
     pub(super) python: Option<stepwise_stages::Interpreter>,
@@ -95,6 +97,7 @@ impl Children {
             watchdogs: specs.iter().map(|_| Watchdog::default()).collect(),
             specs,
             read_roots,
+            write_roots: Vec::new(),
             disk,
             python: None,
             forks,
@@ -141,6 +144,7 @@ impl Children {
             speed,
             memory_bytes,
             read_roots: self.read_roots.clone(),
+            write_roots: self.write_roots.clone(),
             disk: self.disk.clone().filter(|_| kind == TaskKind::Parameter),
             stages: super::stages::StageSetup { python: self.python.clone(), name: name.clone() },
         };

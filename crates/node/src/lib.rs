@@ -77,6 +77,8 @@ pub struct AgentConfig {
     pub insecure: bool,
     /// The folders and `s3://` URLs under which graphs may read data.
     pub read_roots: Vec<String>,
+    /// Those under which they may write predictions.
+    pub write_roots: Vec<String>,
     /// The folder in which parameter tasks may keep the rows that do not fit in their memory.
     pub disk: Option<PathBuf>,
     /// The interpreter that runs users' own code. With none, no such code runs here.
@@ -113,7 +115,7 @@ impl AgentConfig {
             names::look_up(listen).map_err(|error| WorkerError::Config(format!("{listen}: {error}")))?;
         self.security.check_exposure(listen, self.insecure)?;
         // Found out here, and not by each task as it starts.
-        stepwise_data::Roots::default().allow(&self.read_roots)?;
+        stepwise_data::Roots::default().allow(&self.read_roots)?.allow(&self.write_roots)?;
         Ok(listen)
     }
 }

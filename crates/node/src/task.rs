@@ -51,6 +51,7 @@ pub(super) struct Setup {
     pub(super) speed: f64,
     pub(super) memory_bytes: u64,
     pub(super) read_roots: Vec<String>,
+    pub(super) write_roots: Vec<String>,
     pub(super) disk: Option<PathBuf>,
     pub(super) stages: StageSetup,
 }
@@ -190,7 +191,11 @@ impl TaskProcess {
                 .with_disk(paging)
                 .isolating_users(memory_bytes, spawner),
             store: StoreThreads::new(waker.clone(), setup.memory_bytes),
-            data: DataReader::new(stepwise_data::Roots::default().allow(&setup.read_roots)?, waker.clone()),
+            data: DataReader::new(
+                stepwise_data::Roots::default().allow(&setup.read_roots)?,
+                stepwise_data::Roots::default().allow(&setup.write_roots)?,
+                waker.clone(),
+            ),
             stages: Stages::new(setup.stages.clone(), index, memory_bytes, waker.clone()),
             signals,
             segment: pool.segment().clone(),

@@ -5,10 +5,10 @@ use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 use pyo3::exceptions::{PyOSError, PyTimeoutError, PyValueError};
 use pyo3::prelude::*;
-use stepwise_data::{DataError, Lanes, Roots, TensorRead, Waker};
-use stepwise_graph::Variable;
+use stepwise_data::{DataError, Lanes, Outbox, Roots, TensorRead, Waker};
 use stepwise_graph::ops::Column;
 use stepwise_graph::serial::BatchReader;
+use stepwise_graph::{Pure, Variable};
 use stepwise_tensor::Tensor;
 
 use crate::signals::interruptibly;
@@ -80,6 +80,32 @@ impl Files {
         let (roots, columns) = (self.0.clone(), columns_in(columns)?);
         let found = interruptibly(py, move || stepwise_data::survey_each(&roots, &folder, &names, &columns))?;
         Ok(serde_json::to_string(&found.map_err(os_error)?).expect("it is plain data"))
+    }
+
+    /// See [`stepwise_data::Folder::get`].
+    fn get(&self, py: Python<'_>, folder: String, name: String) -> PyResult<Option<Vec<u8>>> {
+        let roots = self.0.clone();
+        Ok(interruptibly(py, move || roots.folder(&folder)?.get(&name))?.map_err(os_error)?.map(Vec::from))
+    }
+
+    /// See [`stepwise_data::Folder::put`].
+    fn put(
+        &self,
+        py: Python<'_>,
+        folder: String,
+        name: String,
+        data: Vec<u8>,
+        may_replace: bool,
+    ) -> PyResult<bool> {
+        let roots = self.0.clone();
+        interruptibly(py, move || roots.folder(&folder)?.put(&name, data.into(), may_replace))?
+            .map_err(os_error)
+    }
+
+    /// See [`stepwise_data::Folder::remove`].
+    fn remove(&self, py: Python<'_>, folder: String, name: String) -> PyResult<()> {
+        let roots = self.0.clone();
+        interruptibly(py, move || roots.folder(&folder)?.remove(&name))?.map_err(os_error)
     }
 
     /// See [`stepwise_data::witnesses`].
@@ -174,11 +200,17 @@ pub(crate) fn read_tensor(
     })
 }
 
-/// Reads with the same code as a task does, but waits.
+/// Reads and writes with the same code as a task does, but waits.
 pub(crate) fn reader() -> Arc<BatchReader> {
     let (lanes, waker): (_, Waker) = (Mutex::new(Lanes::default()), Arc::new(|| ()));
-    let askers = AtomicU64::new(0);
-    Arc::new(move |read, inputs| {
+    let (askers, outbox) = (AtomicU64::new(0), Mutex::new(Outbox::default()));
+    Arc::new(move |op, inputs| {
+        lock(&outbox).tidy();
+        let read = match op {
+            Pure::ReadBatch(read) => read,
+            Pure::WriteRows(write) => return Ok(lock(&outbox).take(write, inputs, &lock(&ROOTS).clone())?),
+            _ => unreachable!("no other operation uses files"),
+        };
         let asker = askers.fetch_add(1, Ordering::Relaxed);
         let (address, roots) = (read.address(inputs)?, lock(&ROOTS).clone());
         if address.lane == 0 {

@@ -43,6 +43,7 @@ def local(
     zones: int = 1,
     store: Folder | None = None,
     read_roots: Folder | Sequence[Folder] = (),
+    write_roots: Folder | Sequence[Folder] = (),
     disk: Folder | None = None,
     python: Folder | None = None,
     shard_grace: float | None = None,
@@ -65,6 +66,7 @@ def local(
         zones: How many zones to deal the machines out to, in turn: `zone-0` and up.
         store: Where checkpoints go instead: a folder, or an `s3://` URL. `data` remembers it.
         read_roots: The folders and `s3://` URLs under which `sw.data` may read.
+        write_roots: Those under which `sw.predict` may write.
         disk: A folder where parameter tasks keep the rows that do not fit in their memory.
         python: An interpreter for every user's own code, in a sandbox under TLS. By default this one runs
             only yours.
@@ -93,8 +95,8 @@ def local(
         "compute-speed": compute_speed,
     }
     flags = [f"--{name}={_flag_value(value)}" for name, value in options.items() if value is not None]
-    roots = [read_roots] if isinstance(read_roots, str | os.PathLike) else read_roots
-    flags += [f"--read-root={root}" for root in roots]
+    for use, roots in (("read", read_roots), ("write", write_roots)):
+        flags += [f"--{use}-root={it}" for it in ([roots] if isinstance(roots, str | os.PathLike) else roots)]
     return LocalCluster([*flags, *(["--tls"] if tls else [])], data)
 
 

@@ -22,6 +22,7 @@ from stepwise.bench.nightly import nightly
 from stepwise.bench.null import null
 from stepwise.bench.online import online
 from stepwise.bench.options import Options
+from stepwise.bench.predict import predict
 from stepwise.bench.site import Site, open_site
 from stepwise.bench.small_steps import jobs, sparse, subsets
 from stepwise.bench.swarm import swarm
@@ -46,6 +47,7 @@ STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {
     "bulk": bulk,
     "nightly": nightly,
     "online": online,
+    "predict": predict,
     "crowd": crowd,
     "swarm": swarm,
     "executor": executor,

@@ -131,7 +131,7 @@ def open_site(options: Options) -> Iterator[Site]:
         if options.hostile:
             settings["parameter_memory"] = max(TASK_BYTES, int(8e6 * options.shard_mb))
         began = time.monotonic()
-        settings["read_roots"] = options.input_folder or ()
+        settings["read_roots"] = settings["write_roots"] = options.input_folder or ()
         with sw.local(*options.local_size, options.masters, options.data, **settings) as cluster:
             site = Site(options, cluster, began)
             with site.session:

@@ -56,7 +56,7 @@ def place_of(location: Any) -> Place:
     """That of a folder, a URL or a pattern, which need have no files yet. Raises `OSError` or `BadFiles`."""
     if not isinstance(location, str | bytes | os.PathLike):
         raise BadFiles("follow=True takes one folder or one pattern, such as 'logs/day=*/part-*'")
-    bucket, path, query = _split(location)
+    bucket, path, query = split(location)
     reader, pattern = _core.Files([bucket + query] if bucket else []), list[str]()
     if (wildcard := _WILDCARD.search(path)) and not (
         reader.list(bucket + path, 1) if bucket else os.path.isdir(path)
@@ -95,7 +95,7 @@ def refuse_tables(place: Place, new: list[str], listed: set[str], are_plain: boo
 def find(location: Any, are_plain: bool) -> Listing:
     """The files of a path, a URL or a pattern, or of several. Raises `OSError` or `BadFiles`."""
     is_single = isinstance(location, str | bytes | os.PathLike) or not isinstance(location, Iterable)
-    parts = [_split(it) for it in ([location] if is_single else location)]
+    parts = [split(it) for it in ([location] if is_single else location)]
     if not parts:
         raise BadFiles("the list of locations is empty")
     buckets, queries = {it[0] for it in parts}, {it[2] for it in parts} - {""}
@@ -143,7 +143,7 @@ def _without_aliases(folder: str, files: set[str]) -> set[str]:
     return chosen
 
 
-def _split(location: Any) -> tuple[str, str, str]:
+def split(location: Any) -> tuple[str, str, str]:
     """The bucket's URL if there is one, the path, and the query."""
     if not isinstance(location, str | bytes | os.PathLike):
         raise BadFiles(f"a location is a path, a URL or a list of those, not {type(location).__name__}")

@@ -1,16 +1,21 @@
-"""A folder whose files expire or are repacked, night after night, while machines fail."""
+"""Folders whose files expire, are repacked, land during a loop or are predicted, while machines fail."""
 
+import contextlib
 import time
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 import stepwise as sw
+from judge.waiting import PATIENCE, in_background
 from judge.workloads.job import write_parquet
 
 from .stage import Stage, outcome
 
 USER, ROWS, NIGHTS = "grace", 600, 8
+FAULTS, PREDICTED_ROWS = 4, 12_000
 
 
 def train(
@@ -64,4 +69,86 @@ def expiring_files(site: Stage) -> None:
         site.expect("each_row_once", counts == [1], f"rows were seen {counts} times")
 
 
-SCENARIOS = [expiring_files]
+def _following(session: sw.Session, folder: Path) -> tuple[sw.CompiledStep, sw.data.Followed]:
+    """Counts each row, and mixes the batches in order into one number."""
+    g = sw.Graph()
+    data = sw.data.parquet(g, "log", folder, {"id": "int64"}, 20, seed=1, follow=True, idle_seconds=3.0)
+    ids, order = sw.replicate(data.batch, 2)()["id"], g.variable("order", (), "int64")
+    seen = g.variable("seen", (ROWS * NIGHTS,), "int64", shards=3)
+    return session.compile(updates=[seen.scatter_add(ids, 1), order.assign(sw.hash(order + ids.sum()))]), data
+
+
+def landing_files(site: Stage) -> None:
+    """Files land all through each fault. What is published has each row once, and replays bit for bit."""
+    (folder := site.data / "landing").mkdir()
+    publication = sw.Publication(site.data / "published", store=site.store.url)
+
+    def land(night: int) -> None:
+        for ids in np.array_split(night * ROWS + np.arange(ROWS), 40):
+            write(folder / f"{site.rng.getrandbits(48):x}.parquet", ids)
+            time.sleep(0.1)
+
+    def follow(night: int) -> None:
+        landing = in_background(lambda: land(night))
+        with site.cluster.session("following", "online", USER) as session:
+            sw.fit(*_following(session, folder), 4, 0.5, publish=publication, progress=False)
+            landing.result(PATIENCE)
+            sw.fit(*_following(session, folder), publish=publication, progress=False)
+
+    with site.training() as cluster:
+        for night in range(FAULTS):
+            site.under_a_fault(lambda it=night: follow(it))
+        with cluster.session("following", user=USER) as session, sw.serial() as serial:
+            step, again = _following(serial, folder)
+            for group in _following(session, folder)[1].taken(session):
+                for _ in range(again.take(serial, group)):
+                    step.run()
+            whole, *deltas = publication.shipments()
+            served = sw.serving.load(whole)
+            for base, delta in zip([whole, *deltas], deltas, strict=False):
+                for name, ids, rows in sw.serving.read(delta, onto=base):
+                    served[name][ids] = rows
+            counts = np.unique(served["seen"][: ROWS * FAULTS]).tolist()
+            site.expect("each_row_once", counts == [1], f"rows were seen {counts} times")
+            site.expect("exact_replay", served["order"] == serial.read("order"), "the order of the batches")
+
+
+def predictions(site: Stage) -> None:
+    """A folder that can be read has each row once, from one set of weights, beside faults and training."""
+    write(source := site.data / "rows.parquet", np.arange(PREDICTED_ROWS))
+
+    def read(folder: Path) -> None:
+        try:
+            table = pq.read_table(folder).to_pydict()
+        except (OSError, pa.ArrowInvalid):
+            return
+        # The folder is empty for a moment at first.
+        if table:
+            versions = np.unique(table["version"]).tolist()
+            site.expect("each_row_once", sorted(table["id"]) == list(range(PREDICTED_ROWS)), str(folder))
+            site.expect("one_set_of_weights", len(versions) == 1, f"{folder} has the versions {versions}")
+
+    def predict(folder: Path, trains: bool) -> None:
+        with site.cluster.session("scoring", user=USER) as session:
+            g = sw.Graph()
+            data = sw.data.parquet(g, "rows", source, {"id": "int64"}, 4)
+            versions, ids = g.variable("versions", (64,), "int64", shards=3), data.batch()["id"]
+            step = session.compile({"id": ids, "version": versions[ids % 64]})
+            train = session.compile(updates=versions.add(1))
+            train.run()
+            predicting = in_background(lambda: sw.predict(step, data, folder, in_flight=2, progress=False))
+            while not predicting.done():
+                read(folder)
+                with contextlib.suppress(sw.Error):
+                    if trains and any(folder.glob("part-*")):
+                        train.run()
+                time.sleep(0.2)
+            site.expect("each_row_once", predicting.result().rows == PREDICTED_ROWS, str(folder))
+            read(folder)
+
+    with site.training():
+        for number in range(FAULTS):
+            site.under_a_fault(lambda it=number: predict(site.data / f"scores-{it}", trains=it % 2 == 1))
+
+
+SCENARIOS = [expiring_files, landing_files, predictions]

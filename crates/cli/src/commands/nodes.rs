@@ -187,6 +187,9 @@ pub struct Agent {
     /// A folder or s3://BUCKET/PREFIX under which graphs may read data. Repeat it for more [default: none]
     #[arg(long = "read-root", value_name = "LOCATION", env = "STEPWISE_READ_ROOT", hide_env_values = true)]
     read_roots: Vec<String>,
+    /// A folder or s3://BUCKET/PREFIX under which `sw.predict` may write. Repeat it for more [default: none]
+    #[arg(long = "write-root", value_name = "LOCATION", env = "STEPWISE_WRITE_ROOT", hide_env_values = true)]
+    write_roots: Vec<String>,
     /// A folder on a local disk, where parameter tasks keep the rows that do not fit in their memory
     #[arg(long, value_name = "FOLDER")]
     disk: Option<PathBuf>,
@@ -255,6 +258,7 @@ impl Agent {
             security,
             insecure,
             read_roots,
+            write_roots: self.write_roots,
             disk: self.disk,
             python,
             upload_port: self.upload_port,

@@ -46,6 +46,9 @@ pub struct Options {
     /// A folder or s3://BUCKET/PREFIX under which graphs may read data. Repeat it for more [default: none]
     #[arg(long = "read-root", value_name = "LOCATION")]
     read_roots: Vec<String>,
+    /// A folder or s3://BUCKET/PREFIX under which `sw.predict` may write. Repeat it for more [default: none]
+    #[arg(long = "write-root", value_name = "LOCATION")]
+    write_roots: Vec<String>,
     /// A folder on a local disk, where parameter tasks keep the rows that do not fit in their memory
     #[arg(long, value_name = "FOLDER")]
     disk: Option<PathBuf>,
@@ -126,6 +129,7 @@ pub struct Cluster {
     zones: usize,
     shard_grace: Option<Duration>,
     read_roots: Vec<String>,
+    write_roots: Vec<String>,
     disk: Option<PathBuf>,
     python_flag: Option<String>,
     offers: Offers,
@@ -158,6 +162,7 @@ impl Cluster {
             zones: options.zones.into(),
             shard_grace: options.shard_grace,
             read_roots: options.read_roots,
+            write_roots: options.write_roots,
             disk: options.disk.map(std::path::absolute).transpose()?,
             python_flag,
             nodes: Vec::new(),
@@ -205,6 +210,7 @@ impl Cluster {
             flags.push(format!("--zone=zone-{}", agents % self.zones));
         }
         flags.extend(self.read_roots.iter().map(|root| format!("--read-root={root}")));
+        flags.extend(self.write_roots.iter().map(|root| format!("--write-root={root}")));
         flags.extend(self.disk.iter().map(|folder| format!("--disk={}", folder.display())));
         flags.extend(self.python_flag.clone());
         flags.extend(machine.spare.then(|| "--spare".into()).into_iter().chain(self.offers.flags()));

@@ -32,6 +32,7 @@ mod rules;
 mod sharded;
 mod stage;
 mod unary;
+mod write_rows;
 
 pub use self::effort::{needs_deadline, run_by_deadline};
 use serde::{Deserialize, Serialize};
@@ -68,6 +69,7 @@ pub use self::reshape::{Arange, BroadcastTo, ExpandDims, Reshape, Squeeze, SumTo
 pub use self::sharded::{Ending, Formula, InputAxes, ShardedAxis, ShardedOp};
 pub use self::stage::{Axis, Pass, Stage};
 pub use self::unary::Unary;
+pub use self::write_rows::{FileState, Target, WriteOrder, WriteRows};
 use crate::{Dim, GraphError, TensorType, Value};
 
 /// The outputs of one operation.
@@ -183,6 +185,7 @@ operations! {
     Widen = "widen",
     Balance = "balance",
     Stage = "stage",
+    WriteRows = "write_rows",
 }
 
 impl Pure {

@@ -163,6 +163,6 @@ impl Pure {
     /// Whether it gives the same bits wherever it runs, so that a plan may have it run in several places.
     pub fn is_repeatable(&self) -> bool {
         // Another machine may lack the files or the interpreter, or have other bytes in them.
-        !matches!(self, Self::ReadBatch(_) | Self::Stage(_))
+        !matches!(self, Self::ReadBatch(_) | Self::Stage(_) | Self::WriteRows(_))
     }
 }

@@ -59,8 +59,10 @@ fn run(
     outside: &Outside,
 ) -> Result<Vec<Replicas>> {
     Ok(match node.op {
-        Op::Pure(Pure::ReadBatch(ref read)) if let Some(reader) = &outside.reader => {
-            in_each_replica(node, inputs, |arguments| reader(read, arguments))?
+        Op::Pure(ref op @ (Pure::ReadBatch(_) | Pure::WriteRows(_)))
+            if let Some(reader) = &outside.reader =>
+        {
+            in_each_replica(node, inputs, |arguments| reader(op, arguments))?
         }
         // Its inputs are handed over, so that the runner can tell the last use of a tape.
         Op::Pure(Pure::Stage(ref stage)) if let Some(run) = &outside.stages => {

@@ -17,11 +17,11 @@ use std::sync::atomic::AtomicBool;
 use stepwise_tensor::{Tensor, TensorError};
 
 use self::value::VariableValue;
-use crate::ops::{Outputs, ReadBatch, Stage};
+use crate::ops::{Outputs, Pure, Stage};
 use crate::{GraphError, Op, Step, UpdateKind, Variable, VariableRef};
 
-/// Runs a [`ReadBatch`] on its inputs, waiting for as long as that takes.
-pub type BatchReader = dyn Fn(&ReadBatch, &[Tensor]) -> Result<Outputs, TensorError> + Send + Sync;
+/// Runs an operation that reads or writes files on its inputs, waiting for as long as that takes.
+pub type BatchReader = dyn Fn(&Pure, &[Tensor]) -> Result<Outputs, TensorError> + Send + Sync;
 
 /// Runs a [`Stage`] on its inputs, and fails soon after the flag is set.
 pub type StageRunner = dyn Fn(&Stage, Vec<Tensor>, &AtomicBool) -> Result<Outputs, TensorError> + Send + Sync;

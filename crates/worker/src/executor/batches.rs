@@ -1,7 +1,7 @@
 //! Reading data is I/O, so it is asked of whoever runs the executor. Everything else goes on meanwhile.
 
 use stepwise_data::{DataError, Result};
-use stepwise_graph::ops::{Outputs, ReadBatch};
+use stepwise_graph::ops::{Outputs, Pure};
 use stepwise_program::Action;
 use stepwise_protocol::step::Failure;
 use stepwise_tensor::Tensor;
@@ -24,13 +24,13 @@ impl BatchId {
     }
 }
 
-/// A batch that a step needs.
+/// A batch that a step needs, or has to write.
 #[derive(Debug, PartialEq)]
 pub struct BatchRequest {
     /// What to name in the answer.
     pub id: BatchId,
-    /// The operation.
-    pub read: ReadBatch,
+    /// The operation, which reads or writes files.
+    pub op: Pure,
     /// Its inputs.
     pub inputs: Vec<Tensor>,
 }

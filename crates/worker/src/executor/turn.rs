@@ -306,9 +306,9 @@ impl Turn<'_> {
             Action::Compute(pure) if pure.loops() => {
                 Started::Deferred(Work::Sliced(Execution::new(pure.clone(), std::mem::take(inputs))))
             }
-            Action::Compute(Pure::ReadBatch(read)) => {
+            Action::Compute(op @ (Pure::ReadBatch(_) | Pure::WriteRows(_))) => {
                 let inputs = std::mem::take(*inputs);
-                self.events.push(Event::ReadBatch(BatchRequest { id, read: read.clone(), inputs }));
+                self.events.push(Event::ReadBatch(BatchRequest { id, op: op.clone(), inputs }));
                 Started::Asked
             }
             Action::Compute(Pure::Stage(stage)) => {

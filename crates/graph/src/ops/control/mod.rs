@@ -196,6 +196,7 @@ impl Pure {
             }
             Self::ReadBatch(read) => read.dataset.bytes(),
             Self::Stage(stage) => stage.bytes(),
+            Self::WriteRows(write) => write.bytes(),
             _ => {
                 self.bodies().flat_map(|body| &body.0.source.lines).map(|line| line.op.constant_bytes()).sum()
             }

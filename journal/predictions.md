@@ -1,0 +1,32 @@
+# Predictions that the workers write
+
+**Problem.** Nothing wrote a step's fetches. A loop of one's own emitted 320,000 rows for 200,000 when a machine restarted, since the position rolled back and the output did not.
+Wanted: each row once, from one set of weights, through any fault, and no partial result that reads as whole.
+
+## Who writes
+
+| Option | Outcome |
+|---|---|
+| The client, from fetches | Not built. Every result would cross the client's link, and the leader's too |
+| A file for each step and replica, by a pure operation | Not built. A billion rows in batches of 6,400 on 400 replicas are 62 million files |
+| **One task keeps a file's batches, and may lose them** | Chosen |
+
+The steps only read, and are fed their batch's index, so to run one again is always right. The writer therefore needs no recovery: if it lacks a batch it says so, and the client scores that file again.
+Each step returns its batch's hash. The client asks for a file by the sum of those, in a later step's feed, and a step never waits for a disk.
+
+## One set of weights
+
+A fork would settle it, but needs memory for a second model. So it saves, and runs in the workspace itself while the outline of the history shows only reads since that checkpoint and no new loss. It looks once for each file, after the last batch and before it asks.
+A step that read later weights can therefore never reach a file. That matters more here than for `sw.evaluate`, which can throw everything away: a frozen task may put its file in a bucket minutes late, and nothing can fence it.
+Because every write of a name has the same checkpoint's rows, a late one does no harm, and a rerun need only skip the files that exist.
+
+## Telling a partial result
+
+A bucket cannot rename a folder, and pyarrow, DuckDB and Polars never look for `_SUCCESS`. So an unfinished folder holds a text file named `UNFINISHED.parquet`, which fails them. We tried pyarrow and our own reader.
+It is also the workers' permission: they write only where it begins with the step's token, so one user's graph cannot write over another's finished files.
+
+## What is left
+
+- One task takes in all the results, so wide rows are bound by one machine's link. A writer in each replica needs the fetches from before they are joined.
+- A task that checks the marker, freezes, and wakes after the folder has been deleted and filled from other weights would replace one file of that.
+- Files are not compressed, and a bag cannot be a column.

@@ -1,0 +1,210 @@
+"""`sw.predict`: each row once, from one set of weights, and never a partial result that reads as whole."""
+
+import io
+import threading
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from scripted_bucket import ScriptedBucket
+
+import stepwise as sw
+from stepwise._evaluate import filing
+from stepwise._evaluate import predict as predicting
+
+ROWS = 5003
+
+
+@pytest.fixture(autouse=True)
+def small_files(monkeypatch, tmp_path):
+    monkeypatch.setattr(predicting, "FILE_BATCHES", 5)
+    pq.write_table(pa.table({"row": np.arange(ROWS)}), tmp_path / "rows.parquet")
+
+
+@pytest.fixture(params=["serial", "cluster"])
+def session(request, tmp_path):
+    if request.param == "serial":
+        yield sw.serial(tmp_path.name)
+        return
+    with local(tmp_path) as cluster, cluster.session("scores") as session:
+        yield session
+
+
+def local(folder, **options):
+    return sw.local(2, 4, machines=4, **{"read_roots": folder, "write_roots": folder / "out"} | options)
+
+
+class Model:
+    """A row's score is its number, plus how often the model has been trained."""
+
+    def __init__(self, session, folder, more=lambda rows, scores: {}, **options):
+        g, self.folder = sw.Graph(), folder / "out" / "scores"
+        table = g.variable("table", ROWS, "float64", init=np.arange(ROWS), shards=2)
+        self.data = sw.data.parquet(g, "rows", folder / "rows.parquet", {"row": "int64"}, 100, **options)
+        rows, scores = sw.replicate(lambda: (row := self.data.batch()["row"], table[row]), 4)()
+        self.step = session.compile({"row": rows, "score": scores} | more(rows, scores))
+        self.train = session.compile(updates=table.add(1))
+
+    def predict(self, **options):
+        return sw.predict(self.step, self.data, **{"to": self.folder} | options)
+
+    def assert_whole(self, trainings):
+        table = pq.read_table(self.folder).sort_by("row")
+        assert table["row"].to_pylist() == list(range(ROWS))
+        assert table["score"].to_pylist() == list(range(trainings, ROWS + trainings))
+        assert all(it.name == "_SUCCESS" or it.name.startswith("part-") for it in self.folder.iterdir())
+        return table
+
+
+def after_batches(monkeypatch, actions):
+    """Calls each action when so many answers have come. Gives a list of the batches that have been scored."""
+    note, scored, answers = filing.Filing.note, [], iter(range(10**9))
+
+    def noting(self, order, *answer):
+        scored.extend([order.batch] * (order.batch >= 0))
+        actions.pop(next(answers), int)()
+        return note(self, order, *answer)
+
+    monkeypatch.setattr(filing.Filing, "note", noting)
+    return scored
+
+
+def test_each_type_and_shape_is_written_and_the_workspace_is_left_as_it_was(session, tmp_path, monkeypatch):
+    def more(rows, scores):
+        wide = scores[:, None] * np.array([1, -1, 0.5])
+        halves, flags = (rows % 8).astype("bfloat16"), rows % 3 == 0
+        return {"wide": wide.astype("float32"), "none": wide[:, :0], "half": halves, "é.1": flags}
+
+    model, scored = Model(session, tmp_path, more, seed=3, window=64), after_batches(monkeypatch, {})
+    model.train.run()
+    found = model.predict()
+    table = model.assert_whole(1).to_pydict()
+    assert (found.rows, len(found.files), scored) == (ROWS, 11, list(range(51)))
+    assert table["wide"][6] == [7, -7, 3.5] and table["none"][6] == []
+    assert table["half"][13] == 5 and table["é.1"][:4] == [True, False, False, True]
+    assert session.read("rows/position") == 0 and not any(it.names for it in session.checkpoints())
+    again = sw.data.parquet(sw.Graph(), "again", model.folder, {"wide": sw.data.vector(3, "float32")}, 10)
+    assert again.rows == ROWS
+
+
+def test_training_meanwhile_changes_no_row(session, tmp_path, monkeypatch):
+    model = Model(session, tmp_path)
+    scored = after_batches(monkeypatch, {22: model.train.run, 60: model.train.run})
+    model.predict(in_flight=4)
+    model.assert_whole(0)
+    assert len(scored) > 51 and session.read("table")[0] >= 1
+
+
+def test_nor_does_a_write_that_a_restore_has_undone(session, tmp_path, monkeypatch):
+    model, start = Model(session, tmp_path), session.save(keep="start")
+
+    def undo():
+        session.restore(start)
+
+    after_batches(monkeypatch, {10: model.train.run, 12: undo})
+    model.predict(in_flight=1)
+    model.assert_whole(0)
+
+
+def test_an_interrupted_one_is_unreadable_and_goes_on_with_its_own_weights(session, tmp_path, monkeypatch):
+    def crash():
+        raise KeyboardInterrupt
+
+    model = Model(session, tmp_path)
+    scored = after_batches(monkeypatch, {45: crash})
+    with pytest.raises(KeyboardInterrupt):
+        model.predict(in_flight=2)
+    with pytest.raises(pa.ArrowInvalid, match="UNFINISHED"):
+        pq.read_table(model.folder)
+    with pytest.raises(sw.GraphError, match="UNFINISHED"):
+        sw.data.parquet(sw.Graph(), "again", model.folder, {"row": "int64"}, 10)
+    with pytest.raises(sw.InvalidRequest, match="another prediction"):
+        Model(session, tmp_path, lambda rows, _: {"more": rows}).predict()
+    model.train.run()
+    scored.clear()
+    Model(session, tmp_path).predict()
+    model.assert_whole(0)
+    assert 0 not in scored
+
+
+def test_a_finished_one_is_given_again_only_while_the_weights_are_the_same(session, tmp_path):
+    model = Model(session, tmp_path)
+    first = model.predict()
+    assert model.predict() == first
+    model.train.run()
+    with pytest.raises(sw.InvalidRequest, match="earlier weights"):
+        model.predict()
+    model.folder = tmp_path / "out" / "old"
+    model.predict(checkpoint=first.checkpoint)
+    model.assert_whole(0)
+
+
+@pytest.mark.parametrize("victim", ["writer", "holder", "leader"])
+def test_a_machine_that_is_lost_costs_no_row_and_repeats_none(tmp_path, monkeypatch, victim):
+    with local(tmp_path, masters=3) as cluster, cluster.session("scores") as session:
+        model = Model(session, tmp_path)
+        model.train.run()
+        kind = "compute" if victim == "writer" else "parameter"
+        names = [cluster.leader().name] if victim == "leader" else {it.machine for it in cluster.nodes(kind)}
+        scored = after_batches(monkeypatch, {17: lambda: [cluster.restart(it) for it in names]})
+        model.predict(in_flight=2)
+        model.assert_whole(1)
+        assert victim != "writer" or scored.count(15) > 1
+
+
+def test_two_programs_may_fill_one_folder(tmp_path):
+    def predict():
+        with cluster.session("scores") as session:
+            try:
+                outcomes.append(Model(session, tmp_path).predict().rows)
+            except (sw.StepFailed, sw.InvalidRequest) as error:
+                outcomes.append(error)
+
+    with local(tmp_path) as cluster:
+        outcomes, threads = [], [threading.Thread(target=predict) for _ in range(2)]
+        model = Model(cluster.session("scores"), tmp_path)
+        [it.start() for it in threads]
+        [it.join() for it in threads]
+        model.assert_whole(0)
+        assert len(outcomes) == 2 and ROWS in outcomes
+
+
+def test_it_writes_to_a_bucket(tmp_path):
+    with ScriptedBucket() as bucket, local(tmp_path, write_roots=bucket.url("out")) as cluster:
+        Model(cluster.session("scores"), tmp_path).predict(to=bucket.url("out/scores"))
+        files = bucket.under("out/scores/")
+        assert files.pop("out/scores/_SUCCESS") and len(files) == 11
+        rows = np.concatenate([pq.read_table(io.BytesIO(it))["score"] for it in files.values()])
+        assert sorted(rows) == list(range(ROWS))
+
+
+def test_workers_write_only_under_a_write_root(tmp_path):
+    (tmp_path / "out").mkdir()
+    (tmp_path / "other").mkdir()
+    (tmp_path / "out" / "link").symlink_to(tmp_path / "other")
+    with local(tmp_path) as cluster:
+        model = Model(cluster.session("scores"), tmp_path)
+        for place in [tmp_path / "read", tmp_path / "out" / "link"]:
+            with pytest.raises(sw.StepFailed, match="--write-root"):
+                model.predict(to=place)
+            assert [it.name for it in place.iterdir()] == ["UNFINISHED.parquet"]
+
+
+def test_nothing_is_written_once_the_marker_has_gone(session, tmp_path, monkeypatch):
+    model = Model(session, tmp_path)
+    after_batches(monkeypatch, {0: (model.folder / "UNFINISHED.parquet").unlink})
+    with pytest.raises(sw.StepFailed, match="is missing"):
+        model.predict()
+    assert not any(model.folder.iterdir())
+
+
+def test_what_cannot_be_written_is_refused(tmp_path):
+    with pytest.raises(sw.GraphError, match="'mean' needs a value or a row for each example"):
+        Model(sw.serial(), tmp_path, lambda _, scores: {"mean": scores.mean()}).predict()
+    with pytest.raises(sw.GraphError, match="rows would be left out"):
+        Model(sw.serial(), tmp_path, drop_remainder=True).predict()
+    with pytest.raises(sw.InvalidRequest, match=r"already has rows\.parquet"):
+        Model(sw.serial(), tmp_path).predict(to=tmp_path)
+    with pytest.raises(sw.StepFailed, match="'few' has 3 rows, and 'row' has"):
+        Model(sw.serial(), tmp_path, lambda rows, _: {"few": rows[:3]}).predict()
