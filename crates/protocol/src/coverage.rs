@@ -205,6 +205,8 @@ pub enum Probe {
     LinkWasAvoided,
     /// A machine's shards were to move away, because there was no way round its failing links.
     MachineWasEvacuated,
+    /// So were those of a machine whose host kept stalling it.
+    StallingHolderWasLeft,
     // Workers.
     /// A plan's succession ended because another plan had written one of its variables.
     SuccessionEndedByAnotherWriter,

@@ -47,10 +47,9 @@ impl Context {
     pub fn hosts(&self) -> Cluster {
         let mut cluster = self.cluster();
         cluster.tasks.retain(|task| self.can_host(task.id));
-        cluster
-            .tasks
-            .iter_mut()
-            .for_each(|task| task.spare |= self.health.straggler(task.id.machine).is_some());
+        let is_late =
+            |machine| self.health.straggler(machine).is_some() || self.health.keeps_stalling(machine);
+        cluster.tasks.iter_mut().for_each(|task| task.spare |= is_late(task.id.machine));
         cluster
     }
 

@@ -31,7 +31,7 @@ impl Context {
 }
 
 /// It stays under [`LEAST_LAG`], which only a machine that stands out from the others reaches.
-fn lateness_of_stalls(wake_delay: Duration) -> f64 {
+pub(super) fn lateness_of_stalls(wake_delay: Duration) -> f64 {
     let seconds = WAKES_A_STEP * wake_delay.min(LEAST_LAG).as_secs_f64();
     seconds / seconds.hypot(LEAST_LAG.as_secs_f64()) * LEAST_LAG.as_secs_f64()
 }

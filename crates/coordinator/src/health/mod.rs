@@ -9,7 +9,7 @@
 //! cost as much as a search (`probation`), and an idle machine's link is tested before it is taken back (`link_test`).
 //!
 //! The rest is for shards and `links`, whose remedies end an epoch or double a machine's traffic. So the pace of the steps has the last word on them
-//! (`trials`). Steps go on without the copies on a machine that hardly runs (`stutters`).
+//! (`trials`). Steps go on without the copies on a machine that hardly runs (`stutters`), and shards leave one whose host keeps `stalling` it.
 
 mod congestion;
 mod link_test;
@@ -20,6 +20,7 @@ mod penalty;
 mod pings;
 mod probation;
 mod speeds;
+mod stalling;
 mod stragglers;
 mod stutters;
 mod trials;
@@ -44,6 +45,7 @@ use self::pings::Pings;
 use self::probation::Probation;
 pub(super) use self::probation::cost_of_a_change;
 use self::speeds::Speeds;
+use self::stalling::Stalling;
 use self::stragglers::Stragglers;
 pub(super) use self::stragglers::{Finding, Symptom};
 pub(super) use self::stutters::Stutter;
@@ -73,6 +75,7 @@ pub(super) struct Health {
     outages: Outages,
     probation: Probation<MachineId>,
     stragglers: Stragglers,
+    stalling: Stalling,
     stutters: Stutters,
     link_test: Option<LinkTest>,
     links: Links,
@@ -121,9 +124,10 @@ impl Health {
             && (does_lag_matter || self.trials.has_slowed_steps(subject))
     }
 
-    /// Whether a machine may be a home. A straggler may if steps were slower after its shards had handed over.
+    /// Whether a machine may be a home. A straggler may if steps were slower after its shards had handed over, unless it keeps failing.
     pub fn may_be_home(&self, machine: MachineId) -> bool {
-        self.straggler(machine).is_none() || self.trials.has_rejected_remedy(Subject::Machine(machine))
+        self.straggler(machine).is_none()
+            || !self.flaps(machine) && self.trials.has_rejected_remedy(Subject::Machine(machine))
     }
 
     /// Notes that a shard's home has moved for want of the old one, and not to stay.
@@ -152,7 +156,12 @@ impl Health {
         self.trials.calls_for_a_move(Subject::Machine(machine))
     }
 
-    /// Whether it also has them at a small fraction of their usual pace, so that they lose little by a pause.
+    /// Whether they should move because its host keeps stalling it.
+    pub fn keeps_stalling(&self, machine: MachineId) -> bool {
+        self.stalling.has(machine)
+    }
+
+    /// Whether a late machine has steps at a small fraction of their usual pace, so that they lose little by a pause.
     pub fn has_collapsed_steps(&self, machine: MachineId) -> bool {
         self.holds_steps_up(machine) && self.trials.has_collapsed_steps(Subject::Machine(machine))
     }
@@ -206,17 +215,18 @@ impl Health {
         self.links.note_cut(now);
     }
 
-    /// What is known against each straggler whose lag a hand-over might end. No queue can explain the lag of those in `stalled`.
+    /// What is known against each straggler whose lag has been timed. No queue can explain the lag of those in `stalled`. One that also
+    /// flaps is among them, since a link that is very thin causes outages too.
     fn late_machines(&self, stalled: &BTreeSet<MachineId>) -> impl Iterator<Item = Evidence> {
-        self.stragglers().filter(|it| it.symptom != Symptom::Flapping).map(
-            |&Finding { machine, symptom, lag }| {
-                let may_be_queue = symptom == Symptom::LateAnswers
+        self.stragglers().filter_map(|&Finding { machine, symptom, .. }| {
+            let lag = self.stragglers.timed_lag(machine)?;
+            let may_be_queue = symptom == Symptom::Flapping
+                || symptom == Symptom::LateAnswers
                     && !stalled.contains(&machine)
                     && self.pings.has_been_within(machine, lag / 2);
-                let confidence = if may_be_queue { Confidence::Fair } else { Confidence::High };
-                Evidence { subject: Subject::Machine(machine), lag, confidence }
-            },
-        )
+            let confidence = if may_be_queue { Confidence::Fair } else { Confidence::High };
+            Some(Evidence { subject: Subject::Machine(machine), lag, confidence })
+        })
     }
 
     fn sign_of_stutter(&self, &Finding { machine, symptom, lag }: &Finding) -> Option<(MachineId, Stutter)> {

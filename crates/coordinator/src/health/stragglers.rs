@@ -3,7 +3,7 @@
 //! Such a *straggler*'s lag is its lateness. It keeps that until it no longer stands out and has served a penalty, which doubles with each relapse,
 //! since a machine that is left idle may well seem prompt.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stepwise_program::MachineId;
@@ -66,8 +66,8 @@ impl std::fmt::Display for Finding {
 pub struct Stragglers {
     /// The worst that has been found of each, and the end of its penalty.
     current: BTreeMap<MachineId, (Finding, Duration)>,
-    /// Those that have been timed as too slow even for standbys, whatever else has been found of them.
-    crawling: BTreeSet<MachineId>,
+    /// The longest lag of each that has been timed directly, whatever else has been found of it.
+    timed: BTreeMap<MachineId, Duration>,
     penalties: BTreeMap<MachineId, Penalty>,
 }
 
@@ -90,8 +90,13 @@ impl Stragglers {
         self.current.values().map(|(finding, _)| finding)
     }
 
+    pub fn timed_lag(&self, machine: MachineId) -> Option<Duration> {
+        self.timed.get(&machine).copied()
+    }
+
+    /// Whether it is too slow even for standbys.
     pub fn is_crawling(&self, machine: MachineId) -> bool {
-        self.crawling.contains(&machine)
+        self.timed_lag(machine) >= Some(CRAWLING_LAG)
     }
 
     /// Those that have served their penalties, and are not among what stands out now.
@@ -102,7 +107,7 @@ impl Stragglers {
 
     pub fn take_back(&mut self, machine: MachineId) {
         self.current.remove(&machine);
-        self.crawling.remove(&machine);
+        self.timed.remove(&machine);
     }
 
     pub fn keep_until(&mut self, machine: MachineId, time: Duration) {
@@ -136,9 +141,11 @@ impl Stragglers {
                 .max(now + least_penalty(machines));
             self.current.insert(finding.machine, (finding, until));
         }
-        let timed = findings.iter().filter(|it| it.is_timed() && it.lag >= CRAWLING_LAG);
-        self.crawling.extend(timed.map(|it| it.machine));
-        self.crawling.retain(|machine| self.current.contains_key(machine));
+        for finding in findings.iter().filter(|it| it.is_timed()) {
+            let longest = self.timed.entry(finding.machine).or_default();
+            *longest = finding.lag.max(*longest);
+        }
+        self.timed.retain(|machine, _| self.current.contains_key(machine));
         taken_back > 0
     }
 }
@@ -166,6 +173,20 @@ mod tests {
         assert_eq!(ids(&among(5, |_| 50)), [0; 0], "a slow network is nobody's fault");
         assert_eq!(ids(&among(2, |machine| 50 * u64::from(machine))), [1]);
         assert_eq!(ids(&among(1, |_| 50)), [0; 0]);
+    }
+
+    /// The planner's tests of which machines to leave out start from these same lags.
+    #[test]
+    fn each_of_a_few_late_machines_is_found_with_its_own_lag() {
+        let few: fn(u32) -> u64 = |machine| [20, 100, 20, 400].get(machine as usize).map_or(0, |&it| it);
+        let noise = |machine: u32| if machine % 29 < 4 { 40 + u64::from(machine % 20) } else { 0 };
+        let one_worse = |machine| if machine == 77 { 300 } else { noise(machine) };
+        for (machines, lag_ms) in [(12, &few as &dyn Fn(u32) -> u64), (200, &noise), (200, &one_worse)] {
+            let found =
+                among(machines, lag_ms).into_iter().map(|it| (it.machine.0, it.lag.as_millis() as u64));
+            let late = (0..machines).map(|it| (it, lag_ms(it))).filter(|&(_, ms)| ms > 0);
+            assert_eq!(BTreeMap::from_iter(found), BTreeMap::from_iter(late));
+        }
     }
 
     #[test]

@@ -23,8 +23,10 @@ const COLLAPSED: f64 = 3.5;
 pub const MOST_LAGS_A_STEP: f64 = 5.0;
 /// A remedy that can do harm is tried once steps have lost this much time, in windows that were all slow.
 const COST_OF_A_MISTAKE: Duration = Duration::from_secs(1);
-/// A late machine's shards move away once steps have lost this much time in the same way, and no hand-over has ended that.
+/// A late machine's shards move away once steps have lost this much time beside it, and no hand-over has ended that.
 const COST_OF_A_MOVE: Duration = Duration::from_secs(4);
+/// A window that is not slow forgives this share of its own length. A host's stalls come in spells, with quick windows between them.
+const FORGIVEN_SHARE: f64 = 0.5;
 /// A remedy is judged by the best of this many windows of steps.
 const TRIAL_WINDOWS: u32 = 4;
 /// A remedy is undone if steps are slower with it by more than this factor.
@@ -98,7 +100,16 @@ struct Case {
 #[derive(Debug)]
 struct Account {
     usual_seconds: f64,
+    /// In the last few windows, which were all slow.
     lost_seconds: f64,
+    /// In all of them, less what has been forgiven.
+    owed_seconds: f64,
+}
+
+impl Account {
+    fn new(usual_seconds: f64) -> Self {
+        Self { usual_seconds, lost_seconds: 0.0, owed_seconds: 0.0 }
+    }
 }
 
 #[derive(Debug)]
@@ -219,12 +230,7 @@ impl Trials {
             .filter(is_usual)
             .for_each(|it| paces.entry(it.step).or_default().push(it.seconds));
         // The best would make every noisy spell a slowdown, and the median might include the lateness itself.
-        let account = |(step, paces)| {
-            Some((
-                step,
-                Account { usual_seconds: stepwise_planner::quantile(paces, 0.25)?, lost_seconds: 0.0 },
-            ))
-        };
+        let account = |(step, paces)| Some((step, Account::new(stepwise_planner::quantile(paces, 0.25)?)));
         Case {
             evidence,
             stage: Stage::Watched,
@@ -243,19 +249,22 @@ impl Case {
         // Lateness that came with a neighbour's shards is their traffic, and handing them on would not end it.
         let is_excused = self.has_taken_over || self.evidence.confidence == Confidence::Low;
         let usual_seconds = if is_excused { sample.seconds } else { 0.0 };
-        let account =
-            self.accounts.entry(sample.step).or_insert(Account { usual_seconds, lost_seconds: 0.0 });
+        let account = self.accounts.entry(sample.step).or_insert(Account::new(usual_seconds));
         let (usual, lag) = (account.usual_seconds, self.evidence.lag.as_secs_f64());
         let excess = sample.seconds - usual;
         let does_lag_matter = MOST_LAGS_A_STEP * lag >= if usual > 0.0 { usual } else { sample.seconds };
-        let has_slowed = does_lag_matter && sample.seconds > SLOWED * usual && 2.0 * excess >= lag;
-        account.lost_seconds =
-            if has_slowed { account.lost_seconds + excess * f64::from(sample.steps) } else { 0.0 };
+        let (is_slow, steps) = (does_lag_matter && sample.seconds > SLOWED * usual, f64::from(sample.steps));
+        let has_lost_lag = is_slow && 2.0 * excess >= lag;
+        account.lost_seconds = if has_lost_lag { account.lost_seconds + excess * steps } else { 0.0 };
+        // Behind a thin link a ping waits for the data of many steps, so its lag may be far longer than any one of them.
+        let is_owed = has_lost_lag || is_slow && usual > 0.0;
+        let owed = if is_owed { excess } else { -FORGIVEN_SHARE * sample.seconds };
+        account.owed_seconds = (account.owed_seconds + owed * steps).max(0.0);
         self.has_collapsed_steps = usual > 0.0 && sample.seconds > COLLAPSED * usual;
         // A hand-over that has just become due goes first.
-        self.is_worth_a_move |=
-            account.lost_seconds >= COST_OF_A_MOVE.as_secs_f64() && !matches!(self.stage, Stage::Watched);
-        if account.lost_seconds >= COST_OF_A_MISTAKE.as_secs_f64() {
+        let owes_a_move = account.owed_seconds >= COST_OF_A_MOVE.as_secs_f64();
+        self.is_worth_a_move |= owes_a_move && !matches!(self.stage, Stage::Watched);
+        if owes_a_move || account.lost_seconds >= COST_OF_A_MISTAKE.as_secs_f64() {
             self.has_slowed_steps = true;
             if matches!(self.stage, Stage::Watched | Stage::Due(_)) {
                 self.stage = Stage::Due(Duration::ZERO);
@@ -275,14 +284,14 @@ impl Case {
             return;
         }
         if comparison.best_seconds <= TRIAL_MARGIN * comparison.old_seconds {
-            self.accounts.values_mut().for_each(|account| account.lost_seconds = 0.0);
+            self.accounts.values_mut().for_each(|account| *account = Account::new(account.usual_seconds));
             self.stage = Stage::Kept;
             return;
         }
         Probe::RemedyWasUndone.hit();
         tracing::info!(subject = ?self.evidence.subject, ?comparison, "steps did better before this was avoided");
         // It is tried again only if steps become clearly slower than they were when it was tried this time.
-        let account = |it: &Comparison| Account { usual_seconds: it.old_seconds, lost_seconds: 0.0 };
+        let account = |it: &Comparison| Account::new(it.old_seconds);
         self.accounts = comparisons.iter().map(|(&step, it)| (step, account(it))).collect();
         (self.has_failed_trial, self.is_worth_a_move) = (true, false);
         self.stage = Stage::Watched;

@@ -1,16 +1,60 @@
-//! Hosts that stall now and then, which no remedy pays for.
+//! Hosts that stall, and when a remedy pays.
 
 use stepwise_protocol::coverage::{Probe, take_hits};
 
-use super::health::{avoided, millis};
+use super::health::{avoided, holders, millis};
 use super::remedies::Job;
-use super::world::seconds;
+use super::world::{COMPUTE, seconds};
 
 /// A job on so many machines, and one that holds its shards.
 fn job_on(machines: usize, copies: u32) -> (Job, usize) {
     let job = Job::new(machines - 1, copies);
     let holder = job.world.agents.iter().position(|agent| !agent.plans.is_empty()).unwrap();
     (job, holder)
+}
+
+/// The same on nine machines that do not all share a host.
+fn job_between_hosts(copies: u32) -> (Job, usize) {
+    let mut job = Job::new(8, copies);
+    job.world.has_many_hosts = true;
+    job.world.disconnect(COMPUTE);
+    job.world.join(COMPUTE);
+    job.run_calmly(200, 50);
+    let holder = (0..9).find(|&machine| holds(&job, machine)).unwrap();
+    (job, holder)
+}
+
+fn holds(job: &Job, machine: usize) -> bool {
+    holders(&job.world).concat().contains(&&*format!("machine-{machine}"))
+}
+
+#[test]
+fn shards_leave_a_host_that_goes_on_stalling_and_stay_through_a_short_spell() {
+    for copies in [1, 2] {
+        let (mut job, holder) = job_between_hosts(copies);
+        for (wake_ms, steps) in [(1, 100), (0, 10), (1, 100)] {
+            job.world.agents[holder].wake_delay = millis(wake_ms);
+            job.run_calmly(steps, 50);
+            assert!(holds(&job, holder));
+        }
+        job.run_calmly(100, 50);
+        assert!(!holds(&job, holder) && !is_any_avoided(&mut job));
+        job.run_calmly(1000, 50);
+        assert!(!holds(&job, holder));
+    }
+}
+
+#[test]
+fn shards_stay_if_the_stalls_are_little_beside_the_steps_or_every_host_has_them() {
+    for (step_ms, is_everywhere) in [(500, false), (50, true)] {
+        let (mut job, holder) = job_between_hosts(1);
+        job.run_calmly(32, step_ms);
+        let stalling =
+            job.world.agents.iter_mut().enumerate().filter(|(at, _)| is_everywhere || *at == holder);
+        stalling.for_each(|(_, agent)| agent.wake_delay = millis(1));
+        job.run_calmly(400, step_ms);
+        assert!(holds(&job, holder));
+    }
 }
 
 fn is_any_avoided(job: &mut Job) -> bool {

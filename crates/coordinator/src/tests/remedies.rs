@@ -219,6 +219,30 @@ fn shards_leave_a_late_machine_that_goes_on_holding_the_steps_up() {
 }
 
 #[test]
+fn so_they_do_if_it_has_also_been_failing() {
+    let mut job = Job::new(3, 1);
+    job.run_calmly(64, 150);
+    for _ in 0..3 {
+        job.world.disconnect(PARAMETER);
+        job.world.join(PARAMETER);
+        job.run_calmly(16, 150);
+    }
+    job.run_calmly(64, 150);
+    assert!(job.world.coordinator.cx.health.flaps(MachineId(PARAMETER as u32)) && job.is_home(PARAMETER));
+    assert_eq!(job.run_late(64, 450, 150), [true, false]);
+}
+
+#[test]
+fn so_they_do_if_its_slow_spells_have_quick_ones_between_them() {
+    let mut job = Job::new(3, 1);
+    job.run_calmly(15 + 16 * 4, 150);
+    for step_ms in [300, 150].repeat(5) {
+        job.run_late(16, step_ms, 150);
+    }
+    assert!(!job.is_home(PARAMETER));
+}
+
+#[test]
 fn steps_that_have_collapsed_give_way_to_a_late_machines_shards_for_some_seconds_only() {
     let mut job = Job::new(3, 1);
     job.run_calmly(64, 150);
