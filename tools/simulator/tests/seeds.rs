@@ -46,6 +46,26 @@ fn the_promises_hold_when_owners_serve_the_next_step() {
 }
 
 #[test]
+fn the_promises_hold_when_backups_repeat_the_work_of_laggards() {
+    let summary = kept_promises(Laggards.cases(0..300));
+    assert!(summary.steps > 10_000 && summary.faults > 2_000, "{summary:?}");
+    for probe in [
+        Probe::BackupWoken,
+        Probe::BackupCameFirst,
+        Probe::DigestsCompared,
+        Probe::PassedRunDropped,
+        Probe::AttemptOutlastedFault,
+        Probe::PlanOutlastedFault,
+        Probe::LaunchLeftMachineOut,
+        Probe::StepRestartedWithinEpoch,
+        Probe::PlanWasRecast,
+        Probe::RowServedByItsOwner,
+    ] {
+        assert_reached(&summary, probe);
+    }
+}
+
+#[test]
 fn the_promises_hold_while_gradients_are_pending() {
     let summary = kept_promises(Delay.cases(0..300));
     assert!(summary.steps > 10_000 && summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stepwise_graph::TaskKind;
 
 use super::{Copies, Family, MachineSpec, STEADFAST_MACHINES, Scenario};
-use crate::faults::{DELAY_REPORTS, LAGGARDS, LINKS, RELAPSES, STRAND, TAKEOVERS};
+use crate::faults::{DELAY_REPORTS, LAGGARDS, LINKS, RELAPSES, SPOILT, STRAND, TAKEOVERS};
 use crate::programs::Workspace;
 use crate::random::Random;
 use crate::workloads::{Habits, Script, TIDY, WORKLOADS};
@@ -70,6 +70,8 @@ impl Scenario {
         if random.chance(0.5) {
             scenario.faults.clear();
         }
+        // Parts are spoilt for good only where no fault can lose a shard.
+        scenario.faults.retain(|fault| fault.name != SPOILT.name);
         scenario.faults.extend(LAGGARDS);
         let longest_gap_ms = scenario.storm.as_millis() as u64 / random.one_of([8, 32]);
         let (cue, longest_fault_ms) = (Some(Cue::Launch), random.one_of([400, 2_000, 8_000]));
