@@ -249,9 +249,9 @@ impl AgentProcess {
 
     /// Sleeps without hearing the peers that no step is waiting for just now. `None` if it must hear them all.
     fn sleep_on_awaited(&self, timeout: Duration) -> Option<()> {
-        let peers = self.agent.awaited_peers().filter(|_| !self.mesh.is_congested())?;
+        let (peers, longest) = self.agent.awaited_peers().filter(|_| !self.mesh.is_congested())?;
         let sockets: Vec<_> = peers.iter().map(|peer| self.mesh.socket(peer.0)).collect::<Option<_>>()?;
-        self.children.signals().sleep_on(&sockets, timeout.min(LONGEST_DEAFNESS));
+        self.children.signals().sleep_on(&sockets, timeout.min(longest).min(LONGEST_DEAFNESS));
         Some(())
     }
 

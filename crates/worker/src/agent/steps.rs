@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_program::{Action, EdgeId, MachineId, MachinePlan, Place, Program, Seat, TaskId};
@@ -206,27 +207,33 @@ impl Agent {
         }
         let edge = transfer.edge;
         if let Some(part) = self.executor.deliver(transfer).and_then(|plan| self.parts.get_mut(&plan)) {
-            part.fan_ins.note_arrival(edge, host);
+            let sender =
+                host.map(|host| part.plan.repeats.senders.get(edge.index()).copied().unwrap_or(host));
+            part.fan_ins.note_arrival(edge, sender);
         }
     }
 
-    /// The only peers that are worth waking for. Its two oldest steps can do nothing until one of them, or a task, has spoken.
+    /// The only peers that are worth waking for, and for how long at most. Its two oldest steps can do nothing until one of them, or a
+    /// task, has spoken.
     ///
     /// It is `None` unless the plan's machines share too few cores. With cores to spare, frames are best read as they come. So they
     /// are where no rows are exchanged, since such steps may be so short that launches and commits set their pace.
-    pub fn awaited_peers(&self) -> Option<Peers> {
+    pub fn awaited_peers(&self) -> Option<(Peers, Duration)> {
         let (plan, launches) = self.streak;
         let is_steady =
             launches >= LEAST_LAUNCHES_IN_A_ROW && self.executor.running_steps() >= LEAST_STEPS_AHEAD;
         let part = self.parts.get(&plan).filter(|part| is_steady && part.exchanges_rows)?;
-        // Any peer may wake a backup, or be the one whose transfer shows that another is late.
-        (!self.backups.has_plans()).then_some(())?;
+        self.running.keys().all(|&(_, seat)| seat == Seat::OWN).then_some(())?;
         self.echoes.share_fewer_cores_than(part.plan.peers.len() * part.seats[0].tasks.len()).then_some(())?;
         let mut awaited = Peers::new();
         for (other, lacks) in self.executor.lacking().take(2) {
             (other == plan).then(|| part.fan_ins.add_awaited(lacks, &mut awaited))??;
         }
-        Some(awaited)
+        let backups = Peers::from_iter(awaited.iter().flat_map(|&part| self.backups.awake_hosts(plan, part)));
+        awaited.extend(backups.into_iter().filter(|&host| host != self.id()));
+        let deafness =
+            self.backups.longest_deafness(plan).map_or(Duration::MAX, |it| Duration::from_nanos(it as u64));
+        Some((awaited, deafness))
     }
 
     /// `None` unless it has lately run only one large plan, and with peers on its own host alone.

@@ -84,6 +84,8 @@ struct Arrival {
     /// The host that was first, and the digest of what it sent.
     first: Option<(MachineId, u64)>,
     has_own_machine_sent: bool,
+    /// Whether its fan-in's deadline passed while it was unfilled.
+    is_overdue: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -102,6 +104,8 @@ pub(super) struct News {
     pub closed: Option<u32>,
     /// Whether the program has just got the last of what parts with backups send it.
     pub is_last: bool,
+    /// The part, if the receive was overdue and has just been filled.
+    pub relieved: Option<MachineId>,
     /// The part, and the host that sent other bits before.
     pub disagrees: Option<(MachineId, MachineId)>,
 }
@@ -111,7 +115,6 @@ pub(super) struct News {
 pub(super) struct Status {
     pub part: MachineId,
     pub first: Option<MachineId>,
-    pub has_own_machine_sent: bool,
 }
 
 impl Arrivals {
@@ -153,6 +156,7 @@ impl Arrivals {
         }
         Probe::BackupCameFirst.hit_if(from != part);
         arrival.first = Some((from, digest));
+        news.relieved = arrival.is_overdue.then_some(part);
         gathered.filled += 1;
         let has_quorum = gathered.filled == inlets.fan_ins[number as usize].quorum;
         news.opened = (has_quorum && gathered.awaited > 0).then_some(number);
@@ -161,13 +165,23 @@ impl Arrivals {
         news
     }
 
-    /// The receives from parts with backups, of one fan-in or of all.
-    pub fn statuses(&self, inlets: &Inlets, fan_in: Option<u32>) -> impl Iterator<Item = Status> {
-        let fan_ins = fan_in.map_or(&inlets.fan_ins[..], |at| &inlets.fan_ins[at as usize..][..1]);
-        fan_ins.iter().flat_map(|fan_in| &fan_in.backed).map(|&edge| {
-            let Arrival { first, has_own_machine_sent } = self.receives[edge.index()];
-            Status { part: inlets.part_of(edge), first: first.map(|(host, _)| host), has_own_machine_sent }
-        })
+    /// Notes that a fan-in's deadline has passed, and gives the receives whose parts' own machines have yet to send them.
+    pub fn note_deadline(&mut self, inlets: &Inlets, fan_in: u32) -> Vec<Status> {
+        let late = |&edge: &EdgeId| {
+            let arrival = Some(&mut self.receives[edge.index()]).filter(|it| !it.has_own_machine_sent)?;
+            arrival.is_overdue = arrival.first.is_none();
+            Some(self.status(inlets, edge))
+        };
+        inlets.fan_ins[fan_in as usize].backed.iter().filter_map(late).collect()
+    }
+
+    /// All the receives from parts with backups.
+    pub fn statuses(&self, inlets: &Inlets) -> impl Iterator<Item = Status> {
+        inlets.fan_ins.iter().flat_map(|fan_in| &fan_in.backed).map(|&edge| self.status(inlets, edge))
+    }
+
+    fn status(&self, inlets: &Inlets, edge: EdgeId) -> Status {
+        Status { part: inlets.part_of(edge), first: self.receives[edge.index()].first.map(|(host, _)| host) }
     }
 }
 

@@ -25,11 +25,18 @@ use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
 use self::arrivals::{Arrivals, Inlets, Status};
 use self::hosts::Hosts;
 pub(super) use self::hosts::is_present;
-use self::patience::{Patience, STEPS_AWAKE};
+use self::patience::Patience;
 use crate::BackupId;
 
 /// The digests of so many steps outlast them, for the slower host's transfers to be compared with.
 const STEPS_WITH_DIGESTS: usize = 64;
+
+/// A backup is woken for the step in which its part is late, and for as many after it as make this number.
+const STEPS_AT_FIRST: usize = 2;
+/// One that has been quicker than a late machine stays awake for this many steps, since such a machine tends to be late again.
+const STEPS_AFTER_WINNING: usize = 16;
+/// It is kept awake for at least this many more at a time, since its host must tell every sender.
+const STEPS_TOGETHER: usize = 3;
 
 /// What the agent is to do.
 pub(super) enum Order {
@@ -216,6 +223,25 @@ impl Backups {
             let lead = self.steps.range(..key).filter(|(_, step)| is_before(step)).count();
             self.deadlines.insert((key, seat, fan_in), now + patience.after_quorum(lead));
         }
+        if let Some(part) = news.relieved {
+            patience.note_alarm(from != part);
+            self.keep_awake(key, part, from);
+        }
+    }
+
+    /// The hosts of the backups that run a part in any live step.
+    pub fn awake_hosts(&self, plan: PlanId, part: MachineId) -> impl Iterator<Item = MachineId> {
+        self.covers.get(&plan).into_iter().flat_map(move |Cover { hosts, .. }| {
+            let is_awake =
+                move |id| self.steps.values().any(|it| it.launch.plan == plan && it.is_awake(id, hosts));
+            hosts.of(part).iter().filter(move |&&id| is_awake(id)).map(|&id| hosts.get(id).0.host)
+        })
+    }
+
+    /// How long a receiver in a plan may leave its fan-ins uncounted, in nanoseconds.
+    pub fn longest_deafness(&self, plan: PlanId) -> Option<i64> {
+        let cover = self.covers.get(&plan).filter(|cover| !cover.inlets[0].parts.is_empty())?;
+        Some(cover.patience.after_quorum(0))
     }
 
     /// When [`Self::wake_for_deadlines`] is next due.
@@ -224,16 +250,27 @@ impl Backups {
     }
 
     /// Wakes backups for the parts that the fan-ins have waited long enough for.
-    ///
-    /// A machine is late even if its backup has filled the receive, so that backup stays awake for as long as it is needed.
     pub fn wake_for_deadlines(&mut self, now: i64) {
         let due = Vec::from_iter(self.deadlines.extract_if(.., |_, deadline| *deadline <= now));
-        for ((key, seat, fan_in), _) in due {
-            let (step, at) = (&self.steps[&key], usize::from(seat.0));
-            let statuses =
-                step.arrivals[at].statuses(&self.covers[&step.launch.plan].inlets[at], Some(fan_in));
-            for status in Vec::from_iter(statuses.filter(|status| !status.has_own_machine_sent)) {
-                self.wake_from(key, status);
+        for (deadline @ (key, seat, fan_in), _) in due {
+            let (step, at) =
+                (self.steps.get_mut(&key).expect("its deadlines go with it"), usize::from(seat.0));
+            let plan = step.launch.plan;
+            for Status { part, first } in
+                step.arrivals[at].note_deadline(&self.covers[&plan].inlets[at], fan_in)
+            {
+                let Cover { hosts, patience, .. } = &self.covers[&plan];
+                match (first, self.steps[&key].next_asleep(part, hosts)) {
+                    (Some(host), _) => self.keep_awake(key, part, host),
+                    (None, Some(id)) => {
+                        // That one may be late too.
+                        if hosts.of(part).last() != Some(&id) {
+                            self.deadlines.insert(deadline, now + patience.before_next_backup());
+                        }
+                        self.wake(id, self.steps_asleep(id, key, STEPS_AT_FIRST), true);
+                    }
+                    (None, None) => {}
+                }
             }
         }
     }
@@ -249,7 +286,7 @@ impl Backups {
                 [true].into_iter().chain(guests.iter().map(|(id, _)| step.is_awake(*id, hosts)));
             let seats =
                 step.arrivals.iter().zip(inlets).zip(are_running).filter(|(_, is_running)| *is_running);
-            let statuses = seats.flat_map(|((arrivals, inlets), _)| arrivals.statuses(inlets, None));
+            let statuses = seats.flat_map(|((arrivals, inlets), _)| arrivals.statuses(inlets));
             let lacking =
                 statuses.filter(|status| status.first.is_none() && is_late(status.part, is_overdue));
             for id in lacking.filter_map(|status| step.next_asleep(status.part, hosts)) {
@@ -259,20 +296,23 @@ impl Backups {
         late.into_iter().for_each(|((_, id), keys)| self.wake(id, keys.into_iter().collect(), true));
     }
 
-    /// Wakes a backup for the step in which its part is late, and for the next few, since a machine that is late tends to stay so.
-    fn wake_from(&mut self, key: StepKey, Status { part, first, .. }: Status) {
-        let step = &self.steps[&key];
-        let hosts = &self.covers[&step.launch.plan].hosts;
-        let asleep = step.next_asleep(part, hosts).filter(|_| first.is_none());
-        let Some(id) = asleep.or_else(|| hosts.present(part, &step.launch).next()) else { return };
-        let coming = self.steps.range(key..).filter(|(_, other)| other.launch.plan == step.launch.plan);
-        let is_asleep =
-            |step: &Step| is_present(&step.launch, hosts.get(id).0.host) && !step.is_awake(id, hosts);
-        // It is woken for several steps at a time, since it must tell all its senders.
-        if coming.clone().take(STEPS_AWAKE.div_ceil(2)).any(|(_, step)| is_asleep(step)) {
-            let keys = coming.take(STEPS_AWAKE).filter(|(_, step)| is_asleep(step)).map(|(key, _)| *key);
-            self.wake(id, keys.collect(), true);
+    /// Notes which host has filled a receive that was late. If that is a backup's, it stays awake.
+    fn keep_awake(&mut self, key: StepKey, part: MachineId, host: MachineId) {
+        let hosts = &self.covers[&self.steps[&key].launch.plan].hosts;
+        let Some(&id) = hosts.of(part).iter().find(|&&id| hosts.get(id).0.host == host) else { return };
+        let keys = self.steps_asleep(id, key, STEPS_AFTER_WINNING);
+        if keys.len() >= STEPS_TOGETHER || !self.steps_asleep(id, key, STEPS_TOGETHER).is_empty() {
+            self.wake(id, keys, true);
         }
+    }
+
+    /// Among so many of a plan's steps from `first` on, those that a backup could run and does not.
+    fn steps_asleep(&self, id: BackupId, first: StepKey, count: usize) -> Vec<StepKey> {
+        let plan = self.steps[&first].launch.plan;
+        let hosts = &self.covers[&plan].hosts;
+        let is_asleep = |it: &Step| is_present(&it.launch, hosts.get(id).0.host) && !it.is_awake(id, hosts);
+        let coming = self.steps.range(first..).filter(|(_, step)| step.launch.plan == plan).take(count);
+        coming.filter(|(_, step)| is_asleep(step)).map(|(&key, _)| key).collect()
     }
 
     /// Hears that a backup runs some steps, all of which have been launched here.
@@ -324,7 +364,7 @@ impl Backups {
                 patience.note_repeated(
                     woken.iter().filter(is_sender).count() as f64 / inlets[0].parts.len() as f64,
                 );
-                let replaced = arrivals[0].statuses(&inlets[0], None).filter(|it| it.first != Some(it.part));
+                let replaced = arrivals[0].statuses(&inlets[0]).filter(|it| it.first != Some(it.part));
                 let replaced = BTreeSet::from_iter(replaced.map(|status| status.part));
                 for &part in &inlets[0].parts {
                     let tally = tally_of(tallies, part);
