@@ -1,0 +1,65 @@
+"""Steps go on while a machine with replicas is frozen, and give the bits that they would have."""
+
+import collections
+import signal
+
+import pytest
+import signals
+from probes import bits, state
+from waiting import eventually
+
+import stepwise as sw
+
+PARAMETER_MACHINES, COMPUTE_MACHINES, IN_FLIGHT, STEPS_A_FREEZE = 2, 8, 16, 40
+
+
+def ranker(session, replicas, **how):
+    g = sw.Graph()
+    counter = g.variable("counter", (), "int64")
+    table = g.variable("table", (5000, 8), init=sw.init.uniform(-1, 1, seed=1), shards=4)
+    layer = sw.nn.Linear(g, "layer", 4 * 8, 1)
+
+    def tower():
+        # Squares make a few rows far busier than the rest.
+        ids = (sw.square(sw.random.uniform((16, 4), seed=2, counter=counter)) * 4999).astype("int64")
+        return sw.square(layer(table[ids].reshape(-1, 4 * 8)) - 1).mean()
+
+    loss = sw.replicate(tower, replicas)().mean()
+    return session.compile(loss, [sw.optim.Adagrad(0.1).minimize(loss), counter.add(1)], **how)
+
+
+@pytest.mark.parametrize("form", ["striped", "flat"])
+@pytest.mark.parametrize("cover", ["pairs", "backups"])
+def test_each_machine_is_frozen_in_turn_and_training_equals_the_serial_run(form, cover):
+    machines = PARAMETER_MACHINES + COMPUTE_MACHINES
+    replicas = COMPUTE_MACHINES if cover == "pairs" else 2 * COMPUTE_MACHINES
+    with sw.local(2 * PARAMETER_MACHINES, 2 * COMPUTE_MACHINES, machines=machines) as cluster:
+        session, processes = cluster.session("w"), collections.defaultdict(list)
+        for node in cluster.nodes():
+            processes[node.machine].append(node.pid)
+        owners = {"owners": 2} if form == "flat" else {}
+        step = ranker(session, replicas, placer=sw.Exchange(form=form, cover=cover, **owners))
+        running, losses = collections.deque(step.submit() for _ in range(IN_FLIGHT)), []
+
+        def train():
+            for _ in range(STEPS_A_FREEZE):
+                running.append(step.submit())
+                losses.append(running.popleft().result().value)
+
+        def tallies():
+            return cluster.status()["workspaces"][0]["backups"]
+
+        train()
+        covered = [it["machine"] for it in eventually(tallies)]
+        for machine in covered:
+            for number in signal.SIGSTOP, signal.SIGCONT:
+                for pid in processes[machine]:
+                    signals.send(pid, number)
+                train()
+        losses += [it.result().value for it in running]
+        eventually(lambda: sum(it["from_backups"] for it in tallies()))
+        trained = state(session)
+    with sw.serial() as serial:
+        step = ranker(serial, replicas)
+        assert list(map(bits, losses)) == [bits(step.run().value) for _ in losses]
+        assert trained == state(serial)
