@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stepwise_graph::NodeId;
-use stepwise_program::Place;
+use stepwise_program::{Place, Seat};
 use stepwise_trace::{Role, Span, Timeline, Trace};
 
 use crate::{Channel, Observation, Timing, quantile};
@@ -17,7 +17,8 @@ impl Observation {
     pub fn of(trace: &Trace) -> Self {
         let mut seen = Self::default();
         trace.timelines.iter().for_each(|(_, timeline)| seen.timings.extend(timings(timeline)));
-        for (id, span) in trace.spans() {
+        // The model has no guests, so their work would make a host seem slow.
+        for (id, span) in trace.spans().filter(|(_, span)| span.seat == Seat::OWN) {
             let (Some((to, _)), from) = (span.sent, trace.place(id)) else { continue };
             let channel = Channel { from, node: span.node, is_remote: from.machine() != to.machine() };
             *seen.sent_bytes.entry(channel).or_default() += span.bytes;
@@ -37,7 +38,8 @@ impl Observation {
 }
 
 fn timings(timeline: &Timeline) -> impl Iterator<Item = Timing> {
-    let is_work = |span: &&Span| !matches!(timeline.role(span), Role::Transfer | Role::Data);
+    let is_work =
+        |span: &&Span| span.seat == Seat::OWN && !matches!(timeline.role(span), Role::Transfer | Role::Data);
     let mut totals: BTreeMap<(NodeId, u32), BTreeMap<u64, f64>> = BTreeMap::new();
     for span in timeline.spans.iter().filter(is_work) {
         *totals.entry((span.node, span.label)).or_default().entry(span.step).or_default() +=

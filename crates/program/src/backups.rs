@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeId, MachineId, MachinePlan};
+use crate::takeover::{agents_sends, sends};
+use crate::{EdgeId, MachineId, MachinePlan, Place};
 
 /// Tells the parts on one machine apart. Its own comes first, and then its guests, in the order of [`Repeats::backups`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat(pub u8);
 
 impl Seat {
@@ -67,6 +68,20 @@ pub struct Repeats {
     /// The parts that this machine is a backup of. Each task's program runs on this machine's task of the same index. Of a guest's
     /// own `repeats`, only `senders` counts.
     pub guests: BTreeMap<MachineId, MachinePlan>,
+}
+
+impl MachinePlan {
+    /// Readdresses what a guest's agent and tasks send each other, to those of its host. Doing so again changes nothing.
+    pub fn moved(&mut self, part: MachineId, host: MachineId) -> &mut Self {
+        for (to, _) in agents_sends(self) {
+            match to {
+                Place::Task(task) => task.machine = host,
+                Place::Agent(other) => assert_ne!(*other, part, "a guest has taken over no other part"),
+            }
+        }
+        self.tasks.values_mut().flat_map(sends).for_each(|(to, _)| *to = Place::Agent(host));
+        self
+    }
 }
 
 impl Repeats {

@@ -102,12 +102,12 @@ impl Takeover {
 }
 
 /// Every mention of one of the agent's sends.
-fn agents_sends(part: &mut MachinePlan) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
+pub(crate) fn agents_sends(part: &mut MachinePlan) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
     let listed = part.mirrored.iter_mut().chain(&mut part.trailing).map(|(to, edge)| (to, edge));
     sends(&mut part.agent).chain(listed).chain(part.riders.iter_mut().map(|(to, edge, _)| (to, edge)))
 }
 
-fn sends(program: &mut Program) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
+pub(crate) fn sends(program: &mut Program) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
     program.instructions.iter_mut().filter_map(|instruction| match &mut instruction.action {
         Action::Send { to, edge } => Some((to, edge)),
         _ => None,

@@ -3,6 +3,7 @@
 pub mod breakdown;
 mod clocks;
 pub mod downtime;
+mod hosts;
 pub mod lag;
 pub mod lateness;
 mod path;
@@ -14,11 +15,12 @@ mod usage;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+pub use hosts::StandIn;
 pub use path::Leg;
 pub use role::Role;
 use serde::{Deserialize, Serialize};
 use stepwise_graph::{NodeId, Origin};
-use stepwise_program::{EdgeId, Place};
+use stepwise_program::{EdgeId, MachineId, Place, Seat};
 pub use stops::Stop;
 pub use usage::{CoreTicks, Requests, Spread};
 
@@ -62,13 +64,19 @@ pub struct Timeline {
     /// For an agent, what its host's cores did meanwhile.
     #[serde(default)]
     pub cores: Option<CoreTicks>,
+    /// For an agent, each step that one of its guests ran, with that guest's seat and part.
+    #[serde(default)]
+    pub guests: Vec<(u64, Seat, MachineId)>,
+    /// For an agent, its receives that backups filled.
+    #[serde(default)]
+    pub stand_ins: Vec<StandIn>,
 }
 
 impl Timeline {
     /// That of a process that has done nothing.
     pub fn new(place: Place) -> Self {
-        let (labels, spans, touches, roles, launches) = Default::default();
-        Self { place, labels, spans, touches, roles, launches, cores: None }
+        let (labels, spans, touches, roles, launches, guests, stand_ins) = Default::default();
+        Self { place, labels, spans, touches, roles, launches, cores: None, guests, stand_ins }
     }
 
     /// What one of its spans is for. A worker of an older release tells only which are transfers.
@@ -111,6 +119,9 @@ pub struct Span {
     pub cause: Cause,
     /// For a send, where to.
     pub sent: Option<(Place, EdgeId)>,
+    /// Whether it is of the machine's own part, or of which guest.
+    #[serde(default)]
+    pub seat: Seat,
 }
 
 /// What let an instruction run.
@@ -173,17 +184,6 @@ impl Trace {
         timelines.flat_map(|(at, (_, timeline))| {
             timeline.spans.iter().enumerate().map(move |(i, span)| ((at, i), span))
         })
-    }
-
-    /// The send behind each receive.
-    pub fn senders(&self) -> HashMap<SpanId, SpanId> {
-        let sends: HashMap<_, _> =
-            self.spans().filter_map(|(id, span)| Some(((span.step, span.sent?), id))).collect();
-        let sender = |(id, span): (SpanId, &Span)| match span.cause {
-            Cause::Transfer(edge) => Some((id, *sends.get(&(span.step, (self.place(id), edge)))?)),
-            _ => None,
-        };
-        self.spans().filter_map(sender).collect()
     }
 
     /// The process that ran a span.

@@ -19,7 +19,11 @@ impl Trace {
     pub fn critical_path(&self, step: u64) -> Vec<Leg> {
         let senders = self.senders();
         let cause = |&id: &SpanId| self.cause(id, &senders);
-        let last = self.spans().filter(|(_, span)| span.step == step).max_by_key(|(_, span)| span.end);
+        let in_vain = self.spans_in_vain(&senders);
+        let last = self
+            .spans()
+            .filter(|(id, span)| span.step == step && !in_vain.contains(id))
+            .max_by_key(|(_, span)| span.end);
         let path = std::iter::successors(last.map(|(id, _)| id), cause);
         let leg = |span| {
             let start = self.span(span).start;

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use stepwise_program::{MachineId, Place};
 
-use crate::{Cause, CoreTicks, Role, SpanId, Trace};
+use crate::{Cause, CoreTicks, Role, Span, SpanId, Trace};
 
 /// A machine does the main work if it runs at least one in this many of the replicated nodes that any machine does. The planner
 /// moves a few, such as roundings, to the machines that hold shards.
@@ -41,6 +41,7 @@ pub(super) struct Flow<'a> {
     pub busy: Vec<Intervals>,
     unit_of_timeline: Vec<usize>,
     senders: HashMap<SpanId, SpanId>,
+    in_vain: HashSet<SpanId>,
     launches: HashMap<(MachineId, u64), i64>,
     cargoes: Vec<Vec<Option<Cargo>>>,
 }
@@ -73,6 +74,7 @@ impl<'a> Flow<'a> {
         let agents = timelines().filter(|it| matches!(it.place, Place::Agent(_)));
         let launches =
             agents.flat_map(|it| it.launches.iter().map(|&(step, at)| ((it.place.machine(), step), at)));
+        let senders = trace.senders();
         let mut flow = Self {
             trace,
             units,
@@ -80,7 +82,8 @@ impl<'a> Flow<'a> {
             has_replicas: trace.spans().any(|(id, _)| trace.is_replicated_operation(id)),
             busy: Vec::new(),
             unit_of_timeline,
-            senders: trace.senders(),
+            in_vain: trace.spans_in_vain(&senders),
+            senders,
             launches: launches.collect(),
             cargoes: timelines().map(|it| vec![None; it.spans.len()]).collect(),
         };
@@ -88,6 +91,11 @@ impl<'a> Flow<'a> {
         flow.find_busy_times();
         trace.spans().for_each(|(id, _)| flow.find_cargo(id));
         flow
+    }
+
+    /// The spans that some step may have waited for.
+    pub fn needed_spans(&self) -> impl Iterator<Item = (SpanId, &'a Span)> {
+        self.trace.spans().filter(|(id, _)| !self.in_vain.contains(id))
     }
 
     pub fn unit(&self, id: SpanId) -> usize {

@@ -113,7 +113,7 @@ pub(super) struct Cycles {
 
 fn marks_of(flow: &Flow) -> BTreeMap<(Milestone, u64), Marks> {
     let mut marks = BTreeMap::<_, Marks>::new();
-    for (id, span) in flow.trace.spans() {
+    for (id, span) in flow.needed_spans() {
         let mut note = |milestone, time, keep: fn(_, _) -> _| {
             let kept = marks.entry((milestone, span.step)).or_default().entry(flow.unit(id));
             kept.and_modify(|kept| *kept = keep(*kept, (time, id))).or_insert((time, id));
@@ -126,7 +126,7 @@ fn marks_of(flow: &Flow) -> BTreeMap<(Milestone, u64), Marks> {
         note(milestone, span.end, Ord::max);
     }
     // Some of the work, such as making ids, may run many steps ahead. It begins in earnest once the step before has ended there.
-    for (id, span) in flow.trace.spans().filter(|&(id, _)| flow.is_main_work(id)) {
+    for (id, span) in flow.needed_spans().filter(|&(id, _)| flow.is_main_work(id)) {
         let (unit, mark) = (flow.unit(id), (span.start, id));
         let before = marks.range((Milestone::WorkEnded, 0)..(Milestone::WorkEnded, span.step)).next_back();
         if before.and_then(|(_, ends)| ends.get(&unit)).is_none_or(|&(end, _)| end <= span.start) {

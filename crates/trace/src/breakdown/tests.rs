@@ -1,10 +1,10 @@
 //! A made-up job whose every time is known: ten machines with replicas, and one that holds the shard.
 
 use stepwise_graph::NodeId;
-use stepwise_program::{EdgeId, MachineId, Place};
+use stepwise_program::{EdgeId, MachineId, Place, Seat};
 
 use super::*;
-use crate::{Cause, Role, Span, Timeline};
+use crate::{Cause, Role, Span, StandIn, Timeline};
 
 const MS: i64 = 1_000_000;
 const WORKERS: u32 = 10;
@@ -46,7 +46,17 @@ fn job(steps: u64, odd: Worker) -> Trace {
                 start * MS - i64::from(Option::is_some(&sent) && step + start as u64 > 0),
                 (start + length) * MS,
             );
-            spans.push(Span { step, node: NodeId(0), label, start, end, bytes, cause, sent });
+            spans.push(Span {
+                step,
+                node: NodeId(0),
+                label,
+                start,
+                end,
+                bytes,
+                cause,
+                sent,
+                seat: Seat::OWN,
+            });
             Cause::Span(spans.len() as u32 - 1)
         };
         let read = add(0, Role::Read, (now, 1), 0, written, None);
@@ -140,4 +150,30 @@ fn clocks_that_are_far_apart_change_no_phase() {
     trace.align_clocks();
     let table = trace.breakdown().unwrap();
     assert_eq!((times(&table, "replicas end"), times(&table, "shards have written")), ([10, 10, 20], [3; 3]));
+}
+
+#[test]
+fn a_machine_whose_backup_was_quicker_moves_no_clock_and_is_not_the_last() {
+    let (mut trace, late) = (job(4, USUAL), job(4, Worker { pause: 3, ..USUAL }));
+    let (part, host, seat) = (MachineId(3), MachineId(4), Seat(1));
+    let wanted = trace.breakdown().unwrap();
+    // The third machine's punctual work becomes that of a guest on the fourth, and it does its own too late.
+    let punctual = std::mem::replace(&mut trace.timelines[3].1.spans, late.timelines[3].1.spans.clone());
+    let hosts = &mut trace.timelines[4].1;
+    let first = hosts.spans.len() as u32;
+    let moved = |cause| if let Cause::Span(at) = cause { Cause::Span(first + at) } else { cause };
+    hosts.spans.extend(punctual.into_iter().map(|span| Span { seat, cause: moved(span.cause), ..span }));
+    hosts.guests = (0..4).map(|step| (step, seat, part)).collect();
+    trace.timelines[0].1.stand_ins =
+        (0..4).map(|step| StandIn { step, edge: EdgeId(3), part, host }).collect();
+
+    let spans = trace.timelines[0].1.spans.clone();
+    trace.align_clocks();
+    assert_eq!(trace.timelines[0].1.spans, spans);
+    let table = trace.breakdown().unwrap();
+    assert_eq!(table.step_ms, wanted.step_ms);
+    assert_eq!(times(&table, "replicas end"), times(&wanted, "replicas end"));
+    assert!(trace.last_path().iter().all(|leg| trace.place(leg.span) != agent(3)));
+    let receives = trace.spans().filter(|(_, span)| matches!(span.cause, Cause::Transfer(_)));
+    assert_eq!(trace.senders().len(), receives.count());
 }

@@ -6,7 +6,7 @@ use stepwise_protocol::control::Report;
 use stepwise_protocol::step::{Failure, Launch};
 
 use super::backups::{Early, Order};
-use super::steps::predecessor;
+use super::steps::{Seated, predecessor};
 use super::{Agent, AgentOutput};
 use crate::{BackupId, PeerMessage, ToTask};
 
@@ -55,6 +55,7 @@ impl Agent {
                     self.outputs.push(AgentOutput::Peer(machine, PeerMessage::Awake(backup, keys)))
                 }
                 Order::Run(seat, launch) => self.launch_guest(seat, *launch),
+                Order::Trace(trace, stand_in) => self.executor.trace_stand_in(trace, stand_in),
                 Order::Report(report) => self.outputs.push(AgentOutput::Leader(report)),
             }
         }
@@ -63,7 +64,9 @@ impl Agent {
     fn launch_guest(&mut self, seat: Seat, launch: Launch) {
         assert!(self.executor.launch_at(seat, &launch, Vec::new()), "a guest is woken once for a live step");
         self.running.insert((launch.key, seat), predecessor(&launch));
-        for &(index, wake) in &self.parts[&launch.plan].seats[usize::from(seat.0)].tasks {
+        let Seated { part, tasks } = &self.parts[&launch.plan].seats[usize::from(seat.0)];
+        self.executor.trace_guest(&launch, seat, *part);
+        for &(index, wake) in tasks {
             let output = if wake { AgentOutput::Task } else { AgentOutput::TaskLater };
             self.outputs.push(output(index, ToTask::LaunchGuest(seat, launch.clone())));
         }

@@ -82,7 +82,9 @@ impl Agent {
         for (part, seat) in Vec::from_iter(seating) {
             let plan = match seat {
                 Seat::OWN => &mut plan,
-                _ => plan.repeats.guests.get_mut(&part).expect("a backup has its guest"),
+                _ => {
+                    plan.repeats.guests.get_mut(&part).expect("a backup has its guest").moved(part, self.id())
+                }
             };
             let mut tasks = Vec::new();
             for (&task, program) in &mut plan.tasks {
@@ -264,7 +266,10 @@ impl Agent {
                     let refusal = TensorError::Invalid("only a task can run a user's code".into());
                     events.extend(self.executor.batch_read(request.id, Err(refusal.into())));
                 }
-                Event::Send(to, transfer) if self.is_within_part(to, &transfer) => {
+                // A machine that has taken over another's part runs both ends of the transfers between the two.
+                Event::Send(to, transfer)
+                    if to == Place::Agent(self.id()) && transfer.edge.seat() == Seat::OWN =>
+                {
                     self.deliver(None, transfer)
                 }
                 Event::Send(to, transfer) => self.send(to, transfer),
@@ -300,16 +305,6 @@ impl Agent {
     fn part_for(&self, key: StepKey) -> Option<&Part> {
         let plan = self.staging.get(&key).map(|staging| staging.plan).or_else(|| self.backups.plan_of(key));
         self.parts.get(&plan?)
-    }
-
-    /// A machine that has taken over another's part runs both ends of the transfers between the two.
-    fn is_within_part(&self, to: Place, Transfer { key, edge, .. }: &Transfer) -> bool {
-        match edge.seat() {
-            Seat::OWN => to == Place::Agent(self.id()),
-            Seat(seat) => {
-                self.part_for(*key).is_some_and(|it| to == Place::Agent(it.seats[usize::from(seat)].part))
-            }
-        }
     }
 
     /// Whether frames for standbys are waiting for a later step's, which may never come.

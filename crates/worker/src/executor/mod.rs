@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use stepwise_graph::NodeId;
-use stepwise_program::{Action, EdgeId, Place, Program, Seat};
+use stepwise_program::{Action, EdgeId, MachineId, Place, Program, Seat};
 use stepwise_protocol::control::Abort;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::{Failure, Launch, Shortage, Transfer, Watermark};
@@ -32,7 +32,7 @@ use stepwise_shard::Shard;
 use stepwise_tensor::Tensor;
 use stepwise_tensor::account::Charging;
 use stepwise_tensor::fused_kernel::Scratch;
-use stepwise_trace::Timeline;
+use stepwise_trace::{StandIn, Timeline};
 
 use self::background::Background;
 pub use self::background::{Job, Spawner};
@@ -262,6 +262,16 @@ impl Executor {
         self.recorder.now()
     }
 
+    /// Tells a trace which part a guest's run is of.
+    pub fn trace_guest(&mut self, launch: &Launch, seat: Seat, part: MachineId) {
+        launch.trace.inspect(|&trace| self.recorder.note_guest(trace, (launch.key.ticket.0, seat, part)));
+    }
+
+    /// Tells a trace that a backup has filled a receive.
+    pub fn trace_stand_in(&mut self, trace: TraceId, stand_in: StandIn) {
+        self.recorder.note_stand_in(trace, stand_in);
+    }
+
     /// What it has recorded for a trace.
     pub fn take_timeline(&mut self, trace: TraceId, place: Place) -> Timeline {
         self.recorder.take(trace, place)
@@ -289,9 +299,9 @@ impl Executor {
         self.launch_at(Seat::OWN, launch, feeds)
     }
 
-    /// The same, for the part at any seat. Only a machine's own is traced.
+    /// The same, for the part at any seat.
     pub fn launch_at(&mut self, seat: Seat, launch: &Launch, feeds: Vec<Tensor>) -> bool {
-        let (key, trace) = (launch.key, launch.trace.filter(|_| seat == Seat::OWN));
+        let (key, trace) = (launch.key, launch.trace);
         let new = self.commit(key.workspace, key.epoch, &launch.watermark)
             && self.awaits_launch(key, seat)
             && !self.is_running(key, seat);
@@ -299,7 +309,7 @@ impl Executor {
         let (table, observation) = tables.choose(trace.is_some());
         let table = table.clone();
         let now = self.recorder.now();
-        trace.inspect(|&trace| self.recorder.note_launch(trace, key, now));
+        trace.filter(|_| seat == Seat::OWN).inspect(|&trace| self.recorder.note_launch(trace, key, now));
         let claim = self.schedule.claim(launch.plan, launch.priority, now);
         let mut run = Run::new(table.clone(), (launch, seat), claim, observation, feeds);
         run.holder = self.memory.as_mut().map(|memory| memory.holder_for(launch));

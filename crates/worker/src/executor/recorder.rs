@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use stepwise_graph::UpdateKind;
-use stepwise_program::{Action, EdgeId, Instruction, Place, Register, Slot};
+use stepwise_program::{Action, EdgeId, Instruction, MachineId, Place, Register, Seat, Slot};
 use stepwise_protocol::{ShardId, StepKey, TraceId};
 use stepwise_tensor::Tensor;
-use stepwise_trace::{Cause, Role, Span, Timeline, Touch};
+use stepwise_trace::{Cause, Role, Span, StandIn, Timeline, Touch};
 
 use super::perform::ShardVersion;
 
@@ -28,18 +28,21 @@ pub(super) struct Recorder {
 struct Recording {
     labels: Vec<(&'static str, Role)>,
     launches: Vec<(u64, i64)>,
+    guests: Vec<(u64, Seat, MachineId)>,
+    stand_ins: Vec<StandIn>,
     spans: Vec<Span>,
     touches: Vec<Touch>,
     /// The span that filled each slot, and the one that wrote each version.
-    fillers: rustc_hash::FxHashMap<(StepKey, Slot), u32>,
+    fillers: rustc_hash::FxHashMap<(StepKey, Seat, Slot), u32>,
     writers: BTreeMap<ShardVersion, u32>,
     keepers: BTreeMap<(StepKey, Register), u32>,
-    asked: BTreeMap<(StepKey, u32), (usize, i64)>,
+    asked: BTreeMap<(StepKey, Seat, u32), (usize, i64)>,
 }
 
 /// An instruction that has just run.
 pub(super) struct Ran<'a> {
     pub(super) key: StepKey,
+    pub(super) seat: Seat,
     pub(super) index: u32,
     pub(super) instruction: &'a Instruction,
     pub(super) start: i64,
@@ -67,15 +70,27 @@ impl Recorder {
         self.with_room(trace).into_iter().for_each(|recording| recording.launches.push((key.ticket.0, now)));
     }
 
+    #[cold]
+    pub(super) fn note_guest(&mut self, trace: TraceId, guest: (u64, Seat, MachineId)) {
+        self.with_room(trace).into_iter().for_each(|recording| recording.guests.push(guest));
+    }
+
+    #[cold]
+    pub(super) fn note_stand_in(&mut self, trace: TraceId, stand_in: StandIn) {
+        self.with_room(trace).into_iter().for_each(|recording| recording.stand_ins.push(stand_in));
+    }
+
     /// Notes that an instruction has been handed to whoever runs the executor, given the bytes of its inputs and the time.
     #[cold]
     pub(super) fn note_asked(
         &mut self,
-        key: StepKey,
+        (key, seat): (StepKey, Seat),
         index: u32,
         (trace, bytes, start): (TraceId, usize, i64),
     ) {
-        self.with_room(trace).into_iter().for_each(|it| _ = it.asked.insert((key, index), (bytes, start)));
+        self.with_room(trace)
+            .into_iter()
+            .for_each(|it| _ = it.asked.insert((key, seat, index), (bytes, start)));
     }
 
     /// Notes which rows of a shard an instruction is about to read or write.
@@ -100,10 +115,10 @@ impl Recorder {
     }
 
     pub(super) fn take(&mut self, trace: TraceId, place: Place) -> Timeline {
-        let Recording { labels, launches, spans, touches, .. } =
+        let Recording { labels, launches, spans, touches, guests, stand_ins, .. } =
             self.recordings.remove(&trace).unwrap_or_default();
         let (labels, roles) = labels.into_iter().map(|(label, role)| (label.to_owned(), role)).unzip();
-        Timeline { place, labels, spans, touches, roles, launches, cores: None }
+        Timeline { place, labels, spans, touches, roles, launches, cores: None, guests, stand_ins }
     }
 
     pub(super) fn clear(&mut self) {
@@ -128,11 +143,11 @@ fn touch(shard: ShardId, ids: &Tensor) -> Option<Touch> {
 impl Recording {
     fn add(
         &mut self,
-        Ran { key, index, instruction, start, bytes, needed, written, recalled }: Ran,
+        Ran { key, seat, index, instruction, start, bytes, needed, written, recalled }: Ran,
         end: i64,
     ) {
         let Instruction { action, inputs, after, outputs, node } = instruction;
-        let fillers = inputs.iter().chain(after).filter_map(|&slot| self.fillers.get(&(key, slot)));
+        let fillers = inputs.iter().chain(after).filter_map(|&slot| self.fillers.get(&(key, seat, slot)));
         let keeper = match (action, recalled) {
             (Action::Recall { register, .. }, Some(step)) => self.keepers.get(&(step, *register)),
             (Action::Preview { register, steps_ahead }, _) => {
@@ -162,10 +177,20 @@ impl Recording {
         });
         // A stage is work, while a read of files is only waited for.
         let (bytes, start) =
-            self.asked.remove(&(key, index)).filter(|_| kind.1 != Role::Data).unwrap_or((bytes, start));
+            self.asked.remove(&(key, seat, index)).filter(|_| kind.1 != Role::Data).unwrap_or((bytes, start));
         let (position, label, bytes) = (self.spans.len() as u32, label as u32, bytes as u64);
-        self.spans.push(Span { step: key.ticket.0, node: *node, label, start, end, bytes, cause, sent });
-        self.fillers.extend(outputs.iter().map(|&slot| ((key, slot), position)));
+        self.spans.push(Span {
+            step: key.ticket.0,
+            node: *node,
+            label,
+            start,
+            end,
+            bytes,
+            cause,
+            sent,
+            seat,
+        });
+        self.fillers.extend(outputs.iter().map(|&slot| ((key, seat, slot), position)));
         self.writers.extend(written.map(|version| (version, position)));
         if let Action::Keep(register) = action {
             self.keepers.insert((key, *register), position);

@@ -64,7 +64,7 @@ impl Run {
             reader: launch.reader,
             holder: None,
             observation,
-            trace: launch.trace.filter(|_| seat == Seat::OWN),
+            trace: launch.trace,
             versions,
             shard_versions,
             predecessors: if has_state { launch.predecessors.clone() } else { Vec::new() },
@@ -119,6 +119,9 @@ impl Run {
         let action = &instruction.action;
         let (needed, written) = (self.needed(&self.table, action), self.written(&self.table, action));
         let recalled = self.recalled(action);
-        recorder.record(trace, Ran { key, index, instruction, start, bytes, needed, written, recalled });
+        recorder.record(
+            trace,
+            Ran { key, seat: self.seat, index, instruction, start, bytes, needed, written, recalled },
+        );
     }
 }

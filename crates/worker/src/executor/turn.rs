@@ -195,9 +195,9 @@ impl Turn<'_> {
                     traced,
                     turns_given: 0,
                 }),
-                Started::Asked => {
-                    traced.into_iter().for_each(|it| self.recorder.note_asked(self.run.key, index, it))
-                }
+                Started::Asked => traced
+                    .into_iter()
+                    .for_each(|it| self.recorder.note_asked((self.run.key, self.run.seat), index, it)),
             }
         }
         Ok(Stop::NothingIsReady)

@@ -161,6 +161,7 @@ fn is_plainly_hot(times: f64, step_bytes: &[u64], rows: [&[usize]; 2]) -> bool {
         end: 0,
         bytes,
         cause: Cause::Launch,
+        seat: stepwise_program::Seat::OWN,
         sent: None,
     };
     let spans: Vec<_> = (0..).zip(step_bytes).map(span).collect();

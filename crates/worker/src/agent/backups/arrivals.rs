@@ -104,6 +104,8 @@ pub(super) struct News {
     pub closed: Option<u32>,
     /// Whether the program has just got the last of what parts with backups send it.
     pub is_last: bool,
+    /// The part, if a backup has just filled the receive.
+    pub replaced: Option<MachineId>,
     /// The part, if the receive was overdue and has just been filled.
     pub relieved: Option<MachineId>,
     /// The part, and the host that sent other bits before.
@@ -154,7 +156,7 @@ impl Arrivals {
             news.disagrees = (digest != first_digest).then_some((part, first));
             return news;
         }
-        Probe::BackupCameFirst.hit_if(from != part);
+        news.replaced = Probe::BackupCameFirst.hit_if(from != part).then_some(part);
         arrival.first = Some((from, digest));
         news.relieved = arrival.is_overdue.then_some(part);
         gathered.filled += 1;

@@ -20,7 +20,8 @@ use stepwise_program::{MachineId, MachinePlan, Seat};
 use stepwise_protocol::control::{Disagreement, Report, Tally};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::{Launch, Transfer};
-use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
+use stepwise_protocol::{PlanId, StepKey, TraceId, WorkspaceId};
+use stepwise_trace::StandIn;
 
 use self::arrivals::{Arrivals, Inlets, Status};
 use self::hosts::Hosts;
@@ -46,6 +47,7 @@ pub(super) enum Order {
     Tell(MachineId, BackupId, Vec<StepKey>),
     /// Run a guest's step.
     Run(Seat, Box<Launch>),
+    Trace(TraceId, StandIn),
     Report(Report),
 }
 
@@ -212,6 +214,10 @@ impl Backups {
             self.orders.push_back(Order::Report(Report::Disagreed(disagreement)));
         }
         let Some(launched_at) = launched_at else { return };
+        if let Some(part) = news.replaced {
+            let stand_in = StandIn { step: key.ticket.0, edge: *edge, part, host: from };
+            self.orders.extend(self.steps[&key].launch.trace.map(|trace| Order::Trace(trace, stand_in)));
+        }
         if news.is_last {
             patience.note_end(launched_at, now);
         }
