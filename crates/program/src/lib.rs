@@ -10,10 +10,10 @@ mod precedent;
 mod program;
 mod takeover;
 
-pub use backups::{Backup, Repeats, Seat};
+pub use backups::{Backup, Seat};
 pub use place::{MachineId, Place, TaskId, TaskSpec};
 pub use placer::{Cover, Exchange, ExchangeForm, OwnersOn, Placer};
-pub use plan::{Homes, MachinePlan, Standbys};
+pub use plan::{Homes, MachinePlan, Repeats, Standbys};
 pub use precedent::{Choices, Precedent};
 pub use program::{
     Action, BagPart, BagSums, Bags, EdgeId, Instruction, LEAST_REACH, MOST_REACH, OwnerRouting, Pooling,

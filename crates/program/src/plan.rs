@@ -1,10 +1,10 @@
 //! The parts of a plan that leave the leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeId, MachineId, Place, Program, Repeats, TaskId};
+use crate::{Backup, EdgeId, MachineId, Place, Program, Seat, TaskId};
 
 /// The task that holds each of a variable's shards.
 pub type Homes = Vec<TaskId>;
@@ -49,6 +49,49 @@ impl MachinePlan {
             tasks: self.tasks.keys().map(|&index| (index, Program::default())).collect(),
             repeats: self.repeats.outline(),
             ..Self::default()
+        }
+    }
+}
+
+/// What a machine must know of its plan's backups. It is empty if there are none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Repeats {
+    /// All of the plan's. Several of one part are woken in this order.
+    pub backups: Vec<Backup>,
+    /// All the machines whose word of having staged a step nobody waits for. Each has a backup or an empty part, and no children.
+    ///
+    /// Rule: every instruction of such a part must have run, on one of its hosts, before the other machines can stage the step.
+    pub excused: BTreeSet<MachineId>,
+    /// For each receive of the agent's program, the part that sends it.
+    pub senders: Vec<MachineId>,
+    /// The parts that this machine is a backup of. Each task's program runs on this machine's task of the same index. Of a guest's
+    /// own `repeats`, only `senders` counts.
+    pub guests: BTreeMap<MachineId, MachinePlan>,
+}
+
+impl Repeats {
+    /// The backups of one part.
+    pub fn backups_of(&self, part: MachineId) -> impl Iterator<Item = Backup> {
+        self.backups.iter().copied().filter(move |backup| backup.part == part)
+    }
+
+    /// The seat of each backup on its host.
+    pub fn seats(&self) -> impl Iterator<Item = (Backup, Seat)> {
+        let mut guests = BTreeMap::<MachineId, u8>::new();
+        self.backups.iter().map(move |&backup| {
+            let count = guests.entry(backup.host).or_default();
+            *count = count.checked_add(1).expect("a machine has few guests");
+            (backup, Seat(*count))
+        })
+    }
+
+    /// All of it but the instructions.
+    fn outline(&self) -> Self {
+        Self {
+            backups: self.backups.clone(),
+            excused: self.excused.clone(),
+            senders: Vec::new(),
+            guests: self.guests.iter().map(|(&part, guest)| (part, guest.outline())).collect(),
         }
     }
 }

@@ -101,13 +101,27 @@ impl Takeover {
     }
 }
 
+impl MachinePlan {
+    /// Readdresses what a guest's agent and tasks send each other, to those of its host. Doing so again changes nothing.
+    pub fn moved(&mut self, part: MachineId, host: MachineId) -> &mut Self {
+        for (to, _) in agents_sends(self) {
+            match to {
+                Place::Task(task) => task.machine = host,
+                Place::Agent(other) => assert_ne!(*other, part, "a guest has taken over no other part"),
+            }
+        }
+        self.tasks.values_mut().flat_map(sends).for_each(|(to, _)| *to = Place::Agent(host));
+        self
+    }
+}
+
 /// Every mention of one of the agent's sends.
-pub(crate) fn agents_sends(part: &mut MachinePlan) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
+fn agents_sends(part: &mut MachinePlan) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
     let listed = part.mirrored.iter_mut().chain(&mut part.trailing).map(|(to, edge)| (to, edge));
     sends(&mut part.agent).chain(listed).chain(part.riders.iter_mut().map(|(to, edge, _)| (to, edge)))
 }
 
-pub(crate) fn sends(program: &mut Program) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
+fn sends(program: &mut Program) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
     program.instructions.iter_mut().filter_map(|instruction| match &mut instruction.action {
         Action::Send { to, edge } => Some((to, edge)),
         _ => None,
