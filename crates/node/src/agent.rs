@@ -7,12 +7,12 @@ use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
-use stepwise_fabric::remote::{LinkDelay, Mesh, MeshEvent};
+use stepwise_fabric::remote::{LinkDelay, Mesh, MeshEvent, Pace};
 use stepwise_program::{MachineId, Place, TaskSpec};
 use stepwise_protocol::Slack;
 use stepwise_protocol::control::{Command, DelaySource, Health, Join, Report};
 use stepwise_trace::lateness;
-use stepwise_worker::{Agent, AgentOutput, LONGEST_DEFERRAL, PeerMessage, SendQueues, StreamMessage};
+use stepwise_worker::{Agent, AgentOutput, Grants, LONGEST_DEFERRAL, PeerMessage, SendQueues, StreamMessage};
 use tokio::sync::{mpsc, watch};
 
 use super::children::Children;
@@ -34,6 +34,8 @@ use super::{AgentConfig, Forks, TICK, WorkerError, host, new_incarnation};
 const HEARTBEAT_TICKS: u64 = 5;
 /// An agent that has work asks the system about its sockets only this often.
 const LONGEST_WITHOUT_POLL: Duration = Duration::from_micros(100);
+/// How often an agent whose transfers are waiting looks whether its links have room.
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(1);
 /// The longest that an agent on a crowded host leaves unread what its steps are not waiting for. It is too short to count as a lag.
 const LONGEST_DEAFNESS: Duration = Duration::from_millis(8);
 
@@ -55,6 +57,7 @@ struct AgentProcess {
     children: Children,
     mesh: Mesh<PeerMessage>,
     send_queues: SendQueues,
+    grants: Grants,
     uploads: UploadServer,
     side_links: SideLinks,
     resolver: Resolver,
@@ -145,6 +148,7 @@ impl AgentProcess {
             children,
             mesh,
             send_queues: SendQueues::default(),
+            grants: Grants::default(),
             uploads,
             side_links,
             resolver,
@@ -182,9 +186,9 @@ impl AgentProcess {
             .chain(late)
             .fold(self.next_tick.min(self.next_echo), Instant::min);
         self.delays.end_turn(now);
-        let is_ready = self.agent.is_ready()
-            || self.mesh.is_undrained()
-            || self.send_queues.is_ready(|peer| self.mesh.backlog(peer.0));
+        let is_ready =
+            self.agent.is_ready() || self.mesh.is_undrained() || self.send_queues.is_ready(room(&self.mesh));
+        let wake = if self.send_queues.wants_room() { wake.min(now + LOOK_FOR_ROOM_EVERY) } else { wake };
         let wake = if is_ready { now } else { self.children.prepare_to_sleep(now, wake).max(now) };
         events.clear();
         let mut woken_at = now;
@@ -355,7 +359,13 @@ impl AgentProcess {
                 MeshEvent::Message(peer, PeerMessage::SideLinkTo(address)) => {
                     self.side_links.locate(MachineId(peer), address)
                 }
-                MeshEvent::Message(peer, message) => self.agent.peer_said(MachineId(peer), message),
+                MeshEvent::Message(peer, PeerMessage::Grant(key, edge)) => {
+                    self.send_queues.grant(MachineId(peer), key, edge)
+                }
+                MeshEvent::Message(peer, message) => {
+                    self.grants.hear(MachineId(peer), &message);
+                    self.agent.peer_said(MachineId(peer), message)
+                }
                 MeshEvent::Broke(peer) => self.agent.link_broke(MachineId(peer)),
             }
         }
@@ -392,9 +402,13 @@ impl AgentProcess {
                     self.report(report)
                 }
                 AgentOutput::Peer(peer, PeerMessage::Transfer(transfer)) => {
-                    if let Some(transfer) = self.send_queues.admit(peer, transfer, self.mesh.backlog(peer.0))
+                    // The release before takes neither offers nor packed floats.
+                    let departure = |it: &_| {
+                        self.agent.departure(peer, it).filter(|_| self.mesh.is_of_this_version(peer.0))
+                    };
+                    if let Some(message) = self.send_queues.admit(peer, transfer, room(&self.mesh), departure)
                     {
-                        self.mesh.queue(peer.0, PeerMessage::Transfer(transfer));
+                        self.mesh.queue(peer.0, message);
                     }
                 }
                 AgentOutput::Peer(peer, message @ PeerMessage::Stream(..)) => {
@@ -410,8 +424,15 @@ impl AgentProcess {
                 }
             }
         }
-        let due = self.send_queues.take_due(|peer| self.mesh.backlog(peer.0), |key| self.agent.is_live(key));
-        due.into_iter().for_each(|(peer, message)| self.mesh.queue(peer.0, message));
+        self.grants.take().into_iter().for_each(|(peer, grant)| self.mesh.queue(peer.0, grant));
+        if self.send_queues.wants_room() {
+            self.mesh.look_for_room(Instant::now());
+        }
+        while let Some((peer, message)) =
+            self.send_queues.take_next(room(&self.mesh), |key| self.agent.is_live(key))
+        {
+            self.mesh.queue(peer.0, message);
+        }
         self.mesh.flush();
         self.children.flush(self.agent.is_shared());
         if !doomed.is_empty() {
@@ -468,6 +489,8 @@ impl AgentProcess {
         self.next_tick = Instant::now() + TICK;
         self.ticks += 1;
         self.mesh.tick();
+        self.send_queues.tick(|key| self.agent.is_live(key));
+        self.grants.tick();
         let used = || [host::processor_time(), Duration::from_nanos(self.children.processor_nanos())];
         let core = self.home_chooser.choose(self.agent.crowd(), &self.home, used);
         self.keep_to(core);
@@ -513,6 +536,10 @@ impl AgentProcess {
         let reports = self.agent.heartbeat(health, is_regular);
         reports.into_iter().for_each(|report| self.report(report));
     }
+}
+
+fn room(mesh: &Mesh<PeerMessage>) -> impl Fn(MachineId, Pace) -> usize {
+    |peer, pace| mesh.room(peer.0, pace)
 }
 
 /// The most that steps may hold in an agent. Whatever passes through it is on its way to or from its tasks.

@@ -5,7 +5,8 @@
 //! 1. `flow` simplifies the step and gives each node a layout. Replicas and shards stay symbolic.
 //! 2. `place` finds tasks for variables, then for replicas, then for single operations.
 //! 3. `lower` expands the nodes into a `net` of placed instructions, with their exchanges, owners and trees of sums.
-//! 4. `partition` inserts transfers, repeats writes on standbys, bundles messages, and cuts the net into programs.
+//! 4. `partition` inserts transfers and repeats writes on standbys. Once `overlap` has said when each is due, it bundles messages, and
+//!    cuts the net into programs.
 //! 5. `memory` checks that the result fits, and `cover` gives machines backups.
 //! 6. `predict` and `explain` say what it should cost.
 //!
@@ -26,6 +27,7 @@ mod memory;
 mod memory_limit;
 mod net;
 mod observe;
+mod overlap;
 mod partition;
 mod patch;
 mod pins;

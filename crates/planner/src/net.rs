@@ -190,6 +190,18 @@ impl Net {
         needs.enumerate().filter(move |&(position, _)| !has_bypass || position != 1).map(|(_, need)| need)
     }
 
+    /// For each piece of work, the most moves on any path that ends with it.
+    pub fn rounds(&self) -> Vec<u32> {
+        let mut made = vec![0; self.wires.len()];
+        let round = |work: &Work| {
+            let before = work.needs().map(|wire| made[wire.index()]).max().unwrap_or(0);
+            let round = before + u32::from(work.action.is_none());
+            work.outputs().for_each(|wire| made[wire.index()] = round);
+            round
+        };
+        self.work.iter().map(round).collect()
+    }
+
     /// The work at some positions.
     pub fn in_order<'a>(&'a self, positions: &'a [u32]) -> impl Iterator<Item = &'a Work> {
         positions.iter().map(|&position| &self.work[position as usize])

@@ -3,6 +3,7 @@
 //! Both sides depend on this crate, so that a worker need not compile the planner.
 
 mod backups;
+mod deadline;
 mod place;
 mod placer;
 mod plan;
@@ -11,6 +12,7 @@ mod program;
 mod takeover;
 
 pub use backups::{Backup, Seat};
+pub use deadline::{Admission, Deadline, Departure};
 pub use place::{MachineId, Place, TaskId, TaskSpec};
 pub use placer::{Cover, Exchange, ExchangeForm, OwnersOn, Placer};
 pub use plan::{Homes, MachinePlan, Repeats, Standbys};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Backup, EdgeId, MachineId, Place, Program, Seat, TaskId};
+use crate::{Backup, Departure, EdgeId, MachineId, Place, Program, Seat, TaskId};
 
 /// The task that holds each of a variable's shards.
 pub type Homes = Vec<TaskId>;
@@ -30,6 +30,9 @@ pub struct MachinePlan {
     /// The agent's sends that only shards wait for, in a plan whose next step does not wait for those.
     #[serde(default)]
     pub trailing: Vec<(Place, EdgeId)>,
+    /// When each of the agent's sends to other machines is due, if the plan's tensors may have to queue for its links.
+    #[serde(default)]
+    pub departures: Vec<(Place, EdgeId, Departure)>,
     /// The agent's program.
     pub agent: Program,
     /// The program of each task that has one, by its index.

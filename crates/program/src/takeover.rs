@@ -90,6 +90,7 @@ impl Takeover {
         heirs.mirrored.extend(lost.mirrored);
         heirs.riders.extend(lost.riders);
         heirs.trailing.extend(lost.trailing);
+        heirs.departures.extend(lost.departures);
         heirs.peers.extend(lost.peers);
         heirs.peers.retain(|&peer| peer != self.heir);
         heirs.peers.sort_unstable();
@@ -118,6 +119,7 @@ impl MachinePlan {
 /// Every mention of one of the agent's sends.
 fn agents_sends(part: &mut MachinePlan) -> impl Iterator<Item = (&mut Place, &mut EdgeId)> {
     let listed = part.mirrored.iter_mut().chain(&mut part.trailing).map(|(to, edge)| (to, edge));
+    let listed = listed.chain(part.departures.iter_mut().map(|(to, edge, _)| (to, edge)));
     sends(&mut part.agent).chain(listed).chain(part.riders.iter_mut().map(|(to, edge, _)| (to, edge)))
 }
 

@@ -46,10 +46,33 @@ impl Backlog {
     }
 }
 
+/// How far a connection has got with what it has been given.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// The bytes that are waiting or on their way.
+    pub unacknowledged: usize,
+    /// The bytes that the peer has taken so far.
+    pub acknowledged: u64,
+    /// Its quickest round trip.
+    pub round_trip: Duration,
+}
+
 impl Delivery {
     /// Watches a TCP socket.
     pub fn of(socket: &impl AsRawFd) -> Self {
         Self { socket: socket.as_raw_fd(), acknowledged: 0, written: 0 }
+    }
+
+    /// `None` if the system does not tell.
+    pub fn progress_so_far(&self) -> Option<Progress> {
+        let info = tcp_info(self.socket)?;
+        let written =
+            info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans) + u64::from(info.tcpi_notsent_bytes);
+        Some(Progress {
+            unacknowledged: written.saturating_sub(info.tcpi_bytes_acked) as usize,
+            acknowledged: info.tcpi_bytes_acked,
+            round_trip: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
+        })
     }
 
     /// Compares the socket with how it was at the earlier looks.

@@ -23,7 +23,7 @@ pub mod web;
 
 pub use accounts::as_in_table;
 pub use connection::{Connection, Receiver, Sender, connect, connect_with, next_connection_number};
-pub use delivery::{Backlog, Delivery, EarlyArrivals, LEAST_PROGRESS_BYTES, QueuedPackets};
+pub use delivery::{Backlog, Delivery, EarlyArrivals, LEAST_PROGRESS_BYTES, Progress, QueuedPackets};
 pub use error::{Error, Result};
 pub use expiry::WARNING_PERIOD;
 pub use hello::Service;

@@ -1,104 +1,186 @@
-//! Keeps large transfers from holding up everything else between two agents.
+//! Decides which of an agent's transfers goes next, when its links have no room for all of them.
 //!
-//! A link carries its messages in order. So only a little is handed to it at a time, and the rest waits here, where workspaces
-//! take turns and the transfers of a cancelled step can be dropped. A large transfer goes in fragments. Transfers are matched by
-//! step and edge, so it does no harm that other messages overtake them.
+//! A link carries its messages in order. So only a little is handed to it at a time, and the rest waits here. Workspaces take turns,
+//! and within one the transfer that is due first goes first, to whichever peer. In a plan with no departures, that is the oldest step's.
+//! One that is larger than its link's room goes in fragments, and those of a cancelled step are dropped. Transfers are matched by step
+//! and edge, so it does no harm that they overtake each other.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use stepwise_program::{EdgeId, MachineId};
+use stepwise_fabric::remote::Pace;
+use stepwise_program::{Admission, Departure, EdgeId, MachineId};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::Transfer;
-use stepwise_protocol::{StepKey, WorkspaceId};
+use stepwise_protocol::{Epoch, StepKey, WorkspaceId};
 use stepwise_tensor::{Result, Tensor};
 
-use crate::{FragmentHead, PeerMessage};
+use crate::message::bytes_of;
+use crate::{FragmentHead, Offer, PeerMessage, packing};
 
-/// Nothing more is handed to a link that has this much to send. A larger transfer goes in fragments.
-const WINDOW_BYTES: usize = 8 << 20;
-/// The size of one fragment of a large transfer, and of a workspace's turn on a busy link.
+/// The largest fragment of a transfer.
 const FRAGMENT_BYTES: usize = 1 << 20;
+/// A link that has less room than this takes only what fits whole. One that has more takes this much beyond its room, to save a fragment.
+const LEAST_FRAGMENT_BYTES: usize = 64 << 10;
+/// A transfer goes without a grant once it has waited for so many ticks.
+const MOST_TICKS_FOR_A_GRANT: u32 = 20;
 
-/// The transfers that wait for each peer's link, by workspace, in the order of the workspaces' turns.
+/// A transfer's epoch, its deadline, and its number among those that have waited.
+type Rank = (Epoch, i128, u64);
+/// One workspace's transfers to one peer.
+type Queue = BTreeMap<Rank, Outgoing>;
+
+/// How many bytes a link has room for, given its peer and their pace.
+pub trait Room: Fn(MachineId, Pace) -> usize {}
+
+impl<T: Fn(MachineId, Pace) -> usize> Room for T {}
+
+/// The transfers that wait for links.
 #[derive(Default)]
-pub struct SendQueues(BTreeMap<MachineId, VecDeque<(WorkspaceId, VecDeque<Outgoing>)>>);
+pub struct SendQueues {
+    /// In the order of the workspaces' turns.
+    turns: VecDeque<(WorkspaceId, BTreeMap<MachineId, Queue>)>,
+    /// The transfers that wait for their receivers' grants, each with its place in a queue and the ticks that it has waited.
+    offered: BTreeMap<(MachineId, StepKey, EdgeId), (Rank, Outgoing, u32)>,
+    /// What has been sent in the current turn.
+    turn_bytes: usize,
+    count: u64,
+}
 
 struct Outgoing {
     transfer: Transfer,
+    bytes: usize,
     sent_bytes: usize,
+    pace: Pace,
+    is_packed: bool,
 }
 
-fn bytes_of(tensors: &[Tensor]) -> usize {
-    tensors.iter().map(|tensor| tensor.bytes().len()).sum()
+/// The peer that the most urgent of the transfers that can go now is for.
+fn most_urgent(queues: &BTreeMap<MachineId, Queue>, room: &impl Room) -> Option<MachineId> {
+    let head = |(&peer, queue): (&MachineId, &Queue)| {
+        let (&rank, outgoing) = queue.first_key_value()?;
+        let least = (outgoing.bytes - outgoing.sent_bytes).clamp(1, LEAST_FRAGMENT_BYTES);
+        (room(peer, outgoing.pace) >= least).then_some((rank, peer))
+    };
+    queues.iter().filter_map(head).min().map(|(_, peer)| peer)
 }
 
 impl SendQueues {
-    /// Gives a transfer back if it may go at once, to a link that has `backlog` bytes to send. Otherwise it waits here.
-    pub fn admit(&mut self, peer: MachineId, transfer: Transfer, backlog: usize) -> Option<Transfer> {
-        if backlog < WINDOW_BYTES
-            && bytes_of(&transfer.tensors) <= WINDOW_BYTES
-            && !self.0.contains_key(&peer)
-        {
-            return Some(transfer);
-        }
-        let (workspace, turns) = (transfer.key.workspace, self.0.entry(peer).or_default());
-        let outgoing = Outgoing { transfer, sent_bytes: 0 };
-        match turns.iter_mut().find(|(other, _)| *other == workspace) {
-            Some((_, queue)) => queue.push_back(outgoing),
-            None => turns.push_front((workspace, [outgoing].into())),
-        }
-        None
-    }
-
-    /// Whether [`Self::take_due`] has anything to give.
-    pub fn is_ready(&self, backlog: impl Fn(MachineId) -> usize) -> bool {
-        self.0.keys().any(|&peer| backlog(peer) < WINDOW_BYTES)
-    }
-
-    /// Takes what there is room for on the links, and drops the transfers of steps that have ended.
-    pub fn take_due(
+    /// Gives what may go at once: the transfer itself, or its offer. Otherwise the transfer waits here.
+    pub fn admit(
         &mut self,
-        backlog: impl Fn(MachineId) -> usize,
-        is_live: impl Fn(StepKey) -> bool,
-    ) -> Vec<(MachineId, PeerMessage)> {
-        let mut due = Vec::new();
-        self.0.retain(|&peer, turns| {
-            let mut handed = backlog(peer);
-            while handed < WINDOW_BYTES
-                && let Some((workspace, mut queue)) = turns.pop_front()
-            {
-                let turn_end = handed + FRAGMENT_BYTES;
-                while handed < turn_end
-                    && let Some(outgoing) = queue.pop_front()
-                {
-                    if is_live(outgoing.transfer.key) {
-                        let (message, bytes, rest) = outgoing.split();
-                        handed += bytes;
-                        due.push((peer, message));
-                        rest.into_iter().for_each(|rest| queue.push_front(rest));
-                    }
-                }
-                turns.extend((!queue.is_empty()).then_some((workspace, queue)));
-            }
-            !turns.is_empty()
+        peer: MachineId,
+        transfer: Transfer,
+        room: impl Room,
+        departure: impl FnOnce(&Transfer) -> Option<Departure>,
+    ) -> Option<PeerMessage> {
+        let (key, edge, bytes) = (transfer.key, transfer.edge, bytes_of(&transfer.tensors));
+        let departure = (bytes >= LEAST_FRAGMENT_BYTES).then(|| departure(&transfer)).flatten();
+        if departure.is_none() && bytes < room(peer, Pace::Unpaced) {
+            return Some(PeerMessage::Transfer(transfer));
+        }
+        let pace = if departure.is_some() { Pace::Paced } else { Pace::Unpaced };
+        let departure @ Departure { deadline, admission, is_packed } = departure.unwrap_or_default();
+        self.count += 1;
+        let rank = (key.epoch, deadline.in_step(key.ticket.0), self.count);
+        let outgoing = Outgoing { transfer, bytes, sent_bytes: 0, pace, is_packed };
+        match admission {
+            Admission::Granted => drop(self.offered.insert((peer, key, edge), (rank, outgoing, 0))),
+            Admission::Free | Admission::Announced => self.queue(peer, rank, outgoing),
+        }
+        (admission != Admission::Free).then_some(PeerMessage::Offer(Offer { key, edge, bytes, departure }))
+    }
+
+    fn queue(&mut self, peer: MachineId, rank: Rank, outgoing: Outgoing) {
+        let workspace = outgoing.transfer.key.workspace;
+        let at = self.turns.iter().position(|(other, _)| *other == workspace).unwrap_or_else(|| {
+            self.turns.push_front((workspace, BTreeMap::new()));
+            0
         });
-        due
+        self.turns[at].1.entry(peer).or_default().insert(rank, outgoing);
+    }
+
+    /// Lets an offered transfer take its turn, if it still waits for that.
+    pub fn grant(&mut self, peer: MachineId, key: StepKey, edge: EdgeId) {
+        if let Some((rank, outgoing, _)) = self.offered.remove(&(peer, key, edge)) {
+            self.queue(peer, rank, Outgoing { pace: Pace::AskedFor, ..outgoing });
+        }
+    }
+
+    /// Whether any transfer is waiting for room.
+    pub fn wants_room(&self) -> bool {
+        !self.turns.is_empty()
+    }
+
+    /// Whether any can go now.
+    pub fn is_ready(&self, room: impl Room) -> bool {
+        self.turns.iter().any(|(_, queues)| most_urgent(queues, &room).is_some())
+    }
+
+    /// Gives up waiting for overdue grants, and drops the transfers of ended steps, which a peer that takes nothing would pile up.
+    pub fn tick(&mut self, is_live: impl Fn(StepKey) -> bool) {
+        self.offered.values_mut().for_each(|(.., ticks)| *ticks += 1);
+        let overdue = self.offered.extract_if(.., |_, (.., ticks)| *ticks > MOST_TICKS_FOR_A_GRANT);
+        for ((peer, ..), (rank, outgoing, _)) in Vec::from_iter(overdue) {
+            self.queue(peer, rank, outgoing);
+        }
+        self.offered.retain(|&(_, key, _), _| is_live(key));
+        self.turns.retain_mut(|(_, queues)| {
+            queues.values_mut().for_each(|queue| queue.retain(|_, it| is_live(it.transfer.key)));
+            queues.retain(|_, queue| !queue.is_empty());
+            !queues.is_empty()
+        });
+    }
+
+    /// Takes the next message that there is room for, and drops the transfers of ended steps that it comes to.
+    pub fn take_next(
+        &mut self,
+        room: impl Room,
+        is_live: impl Fn(StepKey) -> bool,
+    ) -> Option<(MachineId, PeerMessage)> {
+        loop {
+            let mut turns = self.turns.iter().enumerate();
+            let (at, peer) = turns.find_map(|(at, (_, queues))| Some((at, most_urgent(queues, &room)?)))?;
+            let queues = &mut self.turns[at].1;
+            let queue = queues.get_mut(&peer).expect("it was just found");
+            let (rank, outgoing) = queue.pop_first().expect("no queue is empty");
+            let room = room(peer, outgoing.pace);
+            let (message, bytes, rest) = match is_live(outgoing.transfer.key).then(|| outgoing.split(room)) {
+                Some((message, bytes, rest)) => (Some(message), bytes, rest),
+                None => (None, 0, None),
+            };
+            queue.extend(rest.map(|rest| (rank, rest)));
+            if queue.is_empty() {
+                queues.remove(&peer);
+            }
+            self.turn_bytes += bytes;
+            if queues.is_empty() || self.turn_bytes >= FRAGMENT_BYTES {
+                let turn = self.turns.remove(at).filter(|(_, queues)| !queues.is_empty());
+                self.turns.extend(turn);
+                self.turn_bytes = 0;
+            }
+            if let Some(message) = message {
+                return Some((peer, message));
+            }
+        }
     }
 }
 
 impl Outgoing {
     /// The next message, its size, and what is left to send after it.
-    fn split(self) -> (PeerMessage, usize, Option<Self>) {
+    fn split(self, room: usize) -> (PeerMessage, usize, Option<Self>) {
         let (Transfer { key, edge, tensors }, start) = (&self.transfer, self.sent_bytes);
-        let total = bytes_of(tensors);
-        if total <= WINDOW_BYTES {
+        let (total, room) = (self.bytes, room.max(LEAST_FRAGMENT_BYTES));
+        if start == 0 && total <= room + LEAST_FRAGMENT_BYTES && !self.is_packed {
             return (PeerMessage::Transfer(self.transfer), total, None);
         }
+        let end = Some(start + room.min(FRAGMENT_BYTES))
+            .filter(|end| end + LEAST_FRAGMENT_BYTES < total)
+            .unwrap_or(total);
         let (mut slices, mut offset) = (Vec::new(), 0);
         for tensor in tensors {
             let element =
                 |byte: usize| (byte.saturating_sub(offset) / tensor.dtype().size()).min(tensor.len());
-            let elements = element(start)..element(start + FRAGMENT_BYTES);
+            let elements = element(start)..element(end);
             if !elements.is_empty() {
                 slices.push(tensor.reshaped(&[tensor.len()]).expect("it has that many").slice_rows(elements));
             }
@@ -106,7 +188,14 @@ impl Outgoing {
         }
         let types =
             tensors.iter().filter(|_| start == 0).map(|it| (it.dtype(), it.shape().to_vec())).collect();
-        let (head, bytes) = (FragmentHead { key: *key, edge: *edge, start, types }, bytes_of(&slices));
+        let (bytes, mut unpacked) = (bytes_of(&slices), Vec::new());
+        if self.is_packed {
+            for slice in &mut slices {
+                unpacked.push(slice.bytes().len());
+                packing::pack(slice).into_iter().for_each(|packed| *slice = packed);
+            }
+        }
+        let head = FragmentHead { key: *key, edge: *edge, start, types, unpacked };
         let rest = (start + bytes < total).then_some(Self { sent_bytes: start + bytes, ..self });
         (PeerMessage::Fragment(Box::new(head), slices), bytes, rest)
     }
@@ -126,21 +215,23 @@ impl Reassembly {
         head: FragmentHead,
         slices: &[Tensor],
     ) -> Result<Option<Transfer>> {
-        let FragmentHead { key, edge, start, types } = head;
+        let filled = head.start + head.bytes(slices);
+        let FragmentHead { key, edge, start, types, unpacked } = head;
         let mut tensors = match self.0.remove(&(key, edge, peer)) {
             Some((tensors, filled)) if filled == start => tensors,
             _ if start > 0 => return Ok(None),
             _ => types.iter().map(|(dtype, shape)| Tensor::scratch(*dtype, shape)).collect::<Result<_>>()?,
         };
-        let (mut coming, mut offset) = (slices.iter(), 0);
+        let (mut coming, mut offset) = (slices.iter().enumerate(), 0);
         for tensor in &mut tensors {
             let (skipped, bytes) = (start.saturating_sub(offset), tensor.bytes().len());
-            if let Some(slice) = (skipped < bytes).then(|| coming.next()).flatten() {
-                tensor.bytes_mut()[skipped..][..slice.bytes().len()].copy_from_slice(slice.bytes());
+            if let Some((at, slice)) = (skipped < bytes).then(|| coming.next()).flatten() {
+                let (dtype, length) =
+                    (tensor.dtype(), unpacked.get(at).copied().unwrap_or(slice.bytes().len()));
+                packing::unpack(slice, dtype, &mut tensor.bytes_mut()[skipped..][..length]);
             }
             offset += bytes;
         }
-        let filled = start + bytes_of(slices);
         if Probe::TransferReassembled.hit_if(filled == offset) {
             return Ok(Some(Transfer { key, edge, tensors }));
         }
@@ -155,11 +246,28 @@ impl Reassembly {
 
 #[cfg(test)]
 mod tests {
+    use stepwise_fabric::Payload;
+    use stepwise_program::Deadline;
     use stepwise_protocol::{Epoch, Ticket};
+
+    use stepwise_tensor::DType;
 
     use super::*;
 
     const PEER: MachineId = MachineId(1);
+
+    fn ample(_: MachineId, _: Pace) -> usize {
+        8 << 20
+    }
+
+    fn full(_: MachineId, _: Pace) -> usize {
+        0
+    }
+
+    /// As in a plan with no departures.
+    fn at_once(_: &Transfer) -> Option<Departure> {
+        None
+    }
 
     /// Its tensors have odd lengths and different types, so that fragments end in awkward places.
     fn transfer(workspace: u32, elements: usize) -> Transfer {
@@ -176,11 +284,13 @@ mod tests {
 
     /// Sends everything over a link that loses the message at one position, and gives the transfers that arrive.
     fn deliver(queues: &mut SendQueues, lost: Option<usize>) -> Vec<Transfer> {
-        let (mut messages, mut reassembly) = (Vec::new(), Reassembly::default());
-        while queues.is_ready(|_| 0) {
-            messages.extend(queues.take_due(|_| 0, |_| true));
-        }
+        let mut messages = Vec::from_iter(std::iter::from_fn(|| queues.take_next(ample, |_| true)));
         lost.into_iter().for_each(|position| drop(messages.remove(position)));
+        arrivals(messages)
+    }
+
+    fn arrivals(messages: Vec<(MachineId, PeerMessage)>) -> Vec<Transfer> {
+        let mut reassembly = Reassembly::default();
         let arrive = |(peer, message)| match message {
             PeerMessage::Transfer(transfer) => Some(transfer),
             PeerMessage::Fragment(head, slices) => reassembly.add(peer, *head, &slices).unwrap(),
@@ -192,8 +302,13 @@ mod tests {
     #[test]
     fn a_large_transfer_arrives_whole_and_after_a_later_small_one() {
         let (mut queues, large, small) = (SendQueues::default(), transfer(0, 1_000_003), transfer(1, 5));
-        assert!(queues.admit(PEER, small.clone(), 0).is_some());
-        assert!(queues.admit(PEER, large.clone(), 0).or(queues.admit(PEER, small.clone(), 0)).is_none());
+        assert!(queues.admit(PEER, small.clone(), ample, at_once).is_some());
+        assert!(
+            queues
+                .admit(PEER, large.clone(), ample, at_once)
+                .or(queues.admit(PEER, small.clone(), full, at_once))
+                .is_none()
+        );
         assert!(deliver(&mut queues, None) == [small, large]);
     }
 
@@ -201,24 +316,118 @@ mod tests {
     fn a_transfer_that_has_lost_a_fragment_never_arrives() {
         for lost in [0, 7, 15] {
             let mut queues = SendQueues::default();
-            queues.admit(PEER, transfer(0, 1_000_003), 0);
+            queues.admit(PEER, transfer(0, 1_000_003), full, at_once);
             assert!(deliver(&mut queues, Some(lost)).is_empty());
         }
     }
 
     #[test]
-    fn the_fragments_of_two_senders_of_one_transfer_do_not_mix() {
-        let (mut queues, sent) = (SendQueues::default(), transfer(0, 1_000_003));
-        [1, 2].into_iter().for_each(|peer| _ = queues.admit(MachineId(peer), sent.clone(), 0));
-        assert!(deliver(&mut queues, None) == [sent.clone(), sent]);
+    fn the_rest_of_a_cancelled_transfer_is_not_sent() {
+        let mut queues = SendQueues::default();
+        queues.admit(PEER, transfer(0, 1_000_003), full, at_once);
+        assert!(queues.take_next(full, |_| true).is_none());
+        assert!(queues.take_next(ample, |_| true).is_some());
+        assert!(queues.take_next(ample, |_| false).is_none() && !queues.wants_room());
     }
 
     #[test]
-    fn the_rest_of_a_cancelled_transfer_is_not_sent() {
+    fn ended_steps_transfers_are_dropped_behind_a_link_that_has_no_room() {
         let mut queues = SendQueues::default();
-        queues.admit(PEER, transfer(0, 1_000_003), 0);
-        assert!(queues.take_due(|_| WINDOW_BYTES, |_| true).is_empty());
-        assert!(!queues.take_due(|_| 0, |_| true).is_empty());
-        assert!(queues.take_due(|_| 0, |_| false).is_empty() && !queues.is_ready(|_| 0));
+        [0, 1]
+            .into_iter()
+            .for_each(|workspace| _ = queues.admit(PEER, transfer(workspace, 9), full, at_once));
+        queues.tick(|key| key.workspace == WorkspaceId(1));
+        assert!(deliver(&mut queues, None) == [transfer(1, 9)]);
+        queues.admit(PEER, transfer(0, 9), full, at_once);
+        queues.tick(|_| false);
+        assert!(!queues.wants_room());
+    }
+
+    #[test]
+    fn an_offered_transfer_waits_for_its_grant_but_not_for_ever() {
+        let departure = |_: &_| Some(Departure { admission: Admission::Granted, ..Departure::default() });
+        for is_granted in [true, false] {
+            let (mut queues, sent) = (SendQueues::default(), transfer(0, 9_000));
+            let offer = queues.admit(PEER, sent.clone(), ample, departure);
+            assert!(matches!(offer, Some(PeerMessage::Offer(Offer { bytes: 144_007, .. }))), "{offer:?}");
+            (0..MOST_TICKS_FOR_A_GRANT).for_each(|_| queues.tick(|_| true));
+            queues.grant(MachineId(2), sent.key, sent.edge);
+            assert!(deliver(&mut queues, None).is_empty());
+            if is_granted {
+                queues.grant(PEER, sent.key, sent.edge)
+            } else {
+                queues.tick(|_| true)
+            }
+            assert!(deliver(&mut queues, None) == [sent.clone()]);
+            queues.grant(PEER, sent.key, sent.edge);
+            assert!(deliver(&mut queues, None).is_empty());
+        }
+    }
+
+    #[test]
+    fn packed_floats_arrive_with_the_same_bits_wherever_their_fragments_end() {
+        let floats =
+            Tensor::from_slice(&[3, 40_001], &Vec::from_iter((0..120_003).map(|it| (it as f32).sin())));
+        let mut sent = transfer(0, 5_001);
+        sent.tensors.insert(1, floats.unwrap());
+        sent.tensors.push(stepwise_tensor::kernels::cast(&sent.tensors[1], DType::BF16).unwrap());
+        for room in [65_537, 100_003, 8 << 20] {
+            let (mut queues, departure) =
+                (SendQueues::default(), Departure { is_packed: true, ..Departure::default() });
+            assert!(queues.admit(PEER, sent.clone(), ample, |_| Some(departure)).is_none());
+            let mut messages = Vec::from_iter(std::iter::from_fn(|| queues.take_next(|_, _| room, |_| true)));
+            let bytes: usize = messages.iter_mut().map(|(_, it)| bytes_of(it.tensors().unwrap())).sum();
+            assert!(
+                bytes < bytes_of(&sent.tensors) - 100_000 && arrivals(messages) == [sent.clone()],
+                "{bytes}"
+            );
+        }
+    }
+
+    #[test]
+    fn deadlines_hold_across_steps() {
+        let (mut queues, dues) = (SendQueues::default(), [(1, 1.3), (1, 0.9), (2, 0.1), (3, -1.8), (1, 0.2)]);
+        for (&(ticket, due), edge) in dues.iter().zip(0..) {
+            let key = StepKey { ticket: Ticket(ticket), ..transfer(0, 1).key };
+            let transfer = Transfer { key, edge: EdgeId(edge), ..transfer(0, 200_000) };
+            queues.admit(MachineId(edge), transfer, ample, |_| {
+                Some(Departure { deadline: Deadline::new(due, edge), ..Departure::default() })
+            });
+        }
+        assert!(deliver(&mut queues, None).iter().map(|it| it.edge.0).eq([3, 4, 1, 2, 0]));
+    }
+
+    #[test]
+    fn an_older_step_overtakes_on_any_link_that_has_room() {
+        let (mut queues, older) = (SendQueues::default(), transfer(0, 50_001));
+        let newer = Transfer { key: StepKey { ticket: Ticket(2), ..older.key }, ..older.clone() };
+        let mut messages = Vec::new();
+        queues.admit(PEER, newer.clone(), full, at_once);
+        messages.extend(queues.take_next(|_, _| 70_001, |_| true));
+        [MachineId(3), MachineId(2), PEER]
+            .map(|peer| queues.admit(peer, older.clone(), full, at_once))
+            .iter()
+            .for_each(|it| assert!(it.is_none()));
+        let room = |peer, _| if peer == MachineId(3) { 0 } else { 70_001 };
+        messages.extend(std::iter::from_fn(|| queues.take_next(room, |_| true)));
+        let mut peers = Vec::from_iter(messages.iter().map(|(peer, _)| peer.0));
+        peers.dedup();
+        assert!(peers == [1, 2, 1] && queues.wants_room());
+        assert!(arrivals(messages) == [older.clone(), older, newer]);
+    }
+
+    #[test]
+    fn the_fragments_of_two_senders_of_one_transfer_do_not_mix() {
+        let (mut queues, sent) = (SendQueues::default(), transfer(0, 50_001));
+        [1, 2].into_iter().for_each(|peer| _ = queues.admit(MachineId(peer), sent.clone(), full, at_once));
+        let mut next = |turn: usize| {
+            queues.take_next(
+                |peer: MachineId, _| {
+                    if peer.index() == 1 + turn % 2 { 70_000 + 9_000 * peer.index() } else { 0 }
+                },
+                |_| true,
+            )
+        };
+        assert!(arrivals((0..100).filter_map(&mut next).collect()) == [sent.clone(), sent]);
     }
 }

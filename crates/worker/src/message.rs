@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::Payload;
-use stepwise_program::{EdgeId, Place, Program, Seat, TaskId};
+use stepwise_program::{Departure, EdgeId, Place, Program, Seat, TaskId};
 use stepwise_protocol::client::SaveProgress;
 use stepwise_protocol::control::{Abort, ChoreError, ChoreOrder, ChoreOutput, Health, ShardAssignment};
 use stepwise_protocol::step::{Failure, Launch, Transfer, Watermark};
@@ -132,6 +132,27 @@ pub enum PeerMessage {
     SideLinkTo(String),
     /// A backup runs these steps. A receiver says so to its host, and the host to all that send to its guest.
     Awake(BackupId, Vec<StepKey>),
+    /// The sender has a large transfer ready. Only a plan with [departures](stepwise_program::Departure) has it say so.
+    Offer(Offer),
+    /// The transfer that was offered for this step and receive may come.
+    Grant(StepKey, EdgeId),
+}
+
+/// A transfer that its sender has ready.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The transfer's step.
+    pub key: StepKey,
+    /// The matching receive.
+    pub edge: EdgeId,
+    /// The size of its tensors.
+    pub bytes: usize,
+    /// When it is due, and whether it waits for a grant.
+    pub departure: Departure,
+}
+
+pub(crate) fn bytes_of(tensors: &[Tensor]) -> usize {
+    tensors.iter().map(|tensor| tensor.bytes().len()).sum()
 }
 
 /// Says which transfer a [`PeerMessage::Fragment`] is of.
@@ -145,6 +166,16 @@ pub struct FragmentHead {
     pub start: usize,
     /// In the first fragment, the type and shape of each of the transfer's tensors.
     pub types: Vec<(DType, Vec<usize>)>,
+    /// If any of its vectors may be packed, the bytes that each stands for.
+    #[serde(default)]
+    pub unpacked: Vec<usize>,
+}
+
+impl FragmentHead {
+    /// How many of the transfer's bytes the fragment with these vectors has.
+    pub(crate) fn bytes(&self, slices: &[Tensor]) -> usize {
+        if self.unpacked.is_empty() { bytes_of(slices) } else { self.unpacked.iter().sum() }
+    }
 }
 
 /// Between a task that holds a shard and one that is making a copy of it.

@@ -32,6 +32,8 @@ pub(super) struct Outbox {
     chunks: VecDeque<Chunk>,
     /// How much of the first chunk has gone.
     sent: usize,
+    /// How much is left, in all.
+    bytes: usize,
 }
 
 enum Chunk {
@@ -61,7 +63,9 @@ impl Outbox {
         let length = head.len() as u32 | if encoding == Encoding::Tagged { TAGGED_FLAG } else { 0 };
         let words = [length, crc32fast::hash(head), if checksum { body_checksum(&tensors) } else { 0 }];
         prefix.copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+        self.bytes += out.len() - start;
         for tensor in tensors {
+            self.bytes += tensor.bytes().len();
             match tensor.bytes() {
                 [] => {}
                 small if small.len() <= MOST_INLINE_BYTES => self.open_chunk().extend_from_slice(small),
@@ -82,6 +86,7 @@ impl Outbox {
     /// Takes the frames of an outbox that has sent nothing.
     pub(super) fn extend(&mut self, unsent: Self) {
         self.chunks.extend(unsent.chunks);
+        self.bytes += unsent.bytes;
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -89,7 +94,7 @@ impl Outbox {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.chunks.iter().map(|chunk| chunk.bytes().len()).sum::<usize>() - self.sent
+        self.bytes
     }
 
     fn pieces(&self) -> impl Iterator<Item = &[u8]> {
@@ -119,7 +124,7 @@ impl Outbox {
     }
 
     pub(super) fn consume(&mut self, bytes: usize) {
-        self.sent += bytes;
+        (self.sent, self.bytes) = (self.sent + bytes, self.bytes - bytes);
         while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.bytes().len() <= self.sent) {
             self.sent -= chunk.bytes().len();
         }
@@ -228,11 +233,13 @@ mod tests {
         let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
         let encodings = [Encoding::Compact, Encoding::Tagged].into_iter().cycle();
         sent.iter().zip(encodings).for_each(|(parcel, encoding)| outbox.push(parcel.clone(), encoding, true));
+        let bytes = outbox.bytes();
         while !outbox.is_empty() {
             let before = stream.len();
             stream.extend(outbox.slices().iter().flat_map(|slice| slice.iter()).take(777));
             outbox.consume(stream.len() - before);
         }
+        assert_eq!((bytes, outbox.bytes()), (stream.len(), 0));
         (sent, stream)
     }
 

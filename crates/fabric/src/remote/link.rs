@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use stepwise_tensor::Tensor;
 use stepwise_trace::downtime::LinkSilences;
 use stepwise_trace::lateness::{Lateness, Stamp};
-use stepwise_transport::{Backlog, Delivery, EarlyArrivals, Encoding, LEAST_PROGRESS_BYTES, QueuedPackets};
+use stepwise_transport::{
+    Backlog, Delivery, EarlyArrivals, Encoding, LEAST_PROGRESS_BYTES, Progress, QueuedPackets,
+};
 
 use super::PeerId;
 use super::frame::{Decoder, Outbox};
@@ -63,6 +65,8 @@ pub(super) struct Link<M> {
     pub(super) silences: LinkSilences,
     /// Whether the last bytes that it brought ended no frame, so that more must be on their way.
     pub(super) is_mid_frame: bool,
+    /// Within a host there is no cable to share, and no queue to fill.
+    pub(super) is_within_host: bool,
     /// Since when the socket has had no room for all of the outbox.
     full_since: Option<Instant>,
     delivery: Delivery,
@@ -79,6 +83,7 @@ impl<M: Payload> Link<M> {
         Self {
             delivery: Delivery::of(&stream.socket),
             early: EarlyArrivals::of(&stream.socket),
+            is_within_host: stream.socket.local_addr().is_ok_and(|it| it.ip().is_loopback()),
             stall: None,
             written_bytes: 0,
             stream,
@@ -109,6 +114,12 @@ impl<M: Payload> Link<M> {
         Ok(None)
     }
 
+    /// The outbox counts as unacknowledged too.
+    pub(super) fn progress(&self) -> Option<Progress> {
+        let progress = self.delivery.progress_so_far()?;
+        Some(Progress { unacknowledged: progress.unacknowledged + self.outbox.bytes(), ..progress })
+    }
+
     pub(super) fn has_unsent(&self) -> bool {
         !self.outbox.is_empty() || self.stream.has_unsent()
     }
@@ -135,10 +146,10 @@ impl<M: Payload> Link<M> {
         self.silences.note_busy();
     }
 
-    /// Looks whether a link that `is_stalled` is only full. Within a host there is no queue to fill.
+    /// Looks whether a link that `is_stalled` is only full.
     pub(super) fn watch_stall(&mut self, is_stalled: bool) {
         let socket = &self.stream.socket;
-        if !is_stalled || !self.greeted || socket.local_addr().is_ok_and(|it| it.ip().is_loopback()) {
+        if !is_stalled || !self.greeted || self.is_within_host {
             self.stall = None;
             return;
         }

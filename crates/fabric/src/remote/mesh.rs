@@ -17,6 +17,7 @@ use stepwise_transport::{Encoding, Security, Versions};
 
 use super::frame::Outbox;
 use super::link::{Hello, Link, Packet};
+use super::pacer::{Pace, Pacer};
 use super::stream::{Stream, Traffic};
 use crate::{Payload, malformed};
 
@@ -40,6 +41,10 @@ const IDLE_TICKS: u32 = 600;
 const MOST_READS_A_TURN: usize = 32;
 /// How many more links than known peers an agent may have. Further connections are dropped.
 const MOST_STRANGERS: usize = 2048;
+/// A message below this size does not count against the pacer's windows.
+const SMALL_BYTES: usize = 48 << 10;
+/// Nothing more should be queued for a link that has this much to write.
+const MOST_BACKLOG_BYTES: usize = 8 << 20;
 /// The shortest delay on a link that is reported, whether in the sender's queue or on the way.
 const SHORTEST_DELAY: Duration = Duration::from_millis(2);
 
@@ -91,6 +96,7 @@ pub struct Mesh<M> {
     /// The links whose sockets may have more to read.
     undrained: BTreeSet<Token>,
     is_congested: bool,
+    pacer: Pacer,
     events: Vec<MeshEvent<M>>,
     delays: Vec<LinkDelay>,
     stalled: BTreeSet<PeerId>,
@@ -125,6 +131,7 @@ impl<M: Payload> Mesh<M> {
             unflushed: Vec::new(),
             undrained: BTreeSet::new(),
             is_congested: false,
+            pacer: Pacer::default(),
             events: Vec::new(),
             delays: Vec::new(),
             stalled: BTreeSet::new(),
@@ -230,7 +237,13 @@ impl<M: Payload> Mesh<M> {
                 if link.outbox.is_empty() {
                     self.unflushed.push(token);
                 }
+                let before = link.outbox.bytes();
                 link.outbox.push(packet, link.encoding, checksum);
+                if let bytes @ SMALL_BYTES.. = link.outbox.bytes() - before
+                    && !link.is_within_host
+                {
+                    self.pacer.note_handed(to, bytes);
+                }
             }
             None => {
                 if peer.waiting.is_empty() {
@@ -252,11 +265,28 @@ impl<M: Payload> Mesh<M> {
         self.is_congested
     }
 
-    /// How much is waiting to be sent to a peer.
-    pub fn backlog(&self, to: PeerId) -> usize {
-        let Some(peer) = self.peers.get(&to) else { return 0 };
-        peer.waiting.bytes()
-            + peer.link.and_then(|token| self.links.get(&token)).map_or(0, |link| link.outbox.bytes())
+    /// How large a message should be queued for a peer now, if any. What is queued can no longer be overtaken.
+    pub fn room(&self, to: PeerId, pace: Pace) -> usize {
+        let Some(peer) = self.peers.get(&to) else { return MOST_BACKLOG_BYTES };
+        let link = peer.link.and_then(|token| self.links.get(&token)).filter(|link| link.greeted);
+        match link {
+            _ if link.map_or(&peer.waiting, |link| &link.outbox).bytes() >= MOST_BACKLOG_BYTES => 0,
+            Some(link) if !link.is_within_host && pace != Pace::Unpaced => {
+                self.pacer.room((pace == Pace::Paced).then_some(to)).min(MOST_BACKLOG_BYTES)
+            }
+            _ => MOST_BACKLOG_BYTES,
+        }
+    }
+
+    /// Whether a peer has greeted in this process's own version of the protocol.
+    pub fn is_of_this_version(&self, peer: PeerId) -> bool {
+        let link = self.peers.get(&peer).and_then(|peer| self.links.get(&peer.link?));
+        link.is_some_and(|link| link.greeted && link.encoding == Encoding::Compact)
+    }
+
+    /// Finds what room has been made since the last call. No readiness tells of that.
+    pub fn look_for_room(&mut self, now: Instant) {
+        self.pacer.look(now, |peer| self.links.get(&self.peers.get(&peer)?.link?)?.progress());
     }
 
     /// Whether [`Self::read_on`] has anything to do.

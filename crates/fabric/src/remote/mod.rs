@@ -6,7 +6,9 @@
 mod frame;
 mod link;
 mod mesh;
+mod pacer;
 mod stream;
 mod tls;
 
 pub use mesh::{Address, LinkDelay, Mesh, MeshEvent, PeerId};
+pub use pacer::Pace;

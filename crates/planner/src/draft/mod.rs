@@ -11,13 +11,13 @@ use crate::flow::Flow;
 use crate::links::Links;
 use crate::lower::{self, Holders, Ownable};
 use crate::net::Net;
+use crate::overlap::Timetable;
 use crate::partition::{self, Message};
 use crate::pins::Pins;
 use crate::place::{self, Placement};
 use crate::threads::Threads;
 use crate::{
     Cluster, EarlierTasks, Forecast, Model, Plan, Precedent, Request, Traffic, cover, explain, memory,
-    predict,
 };
 
 /// What all of one step's drafts share.
@@ -176,11 +176,9 @@ impl<'a> Drafter<'a> {
     /// Orders a net's work and bundles its moves.
     fn arrange(&self, placed: &Placed, choices: Choices, net: Net) -> Result<Draft, GraphError> {
         let (&Self { flow, cluster, .. }, costs) = (self, self.request.costs);
-        let fit = || {
-            let order = predict::by_urgency(&net, costs);
-            memory::order_that_fits(flow, cluster, &placed.placement, &net, order)
-        };
-        let (fit, messages) = self.threads.join(fit, || partition::bundle(&net));
+        let timetable = Timetable::of(&net, costs);
+        let fit = || memory::order_that_fits(flow, cluster, &placed.placement, &net, timetable.order.clone());
+        let (fit, messages) = self.threads.join(fit, || partition::bundle(&net, &timetable));
         let (order, fit) = fit?;
         Ok(Draft { choices, net, messages, order, fit, backups: Vec::new() })
     }

@@ -7,7 +7,7 @@ use super::{Draft, Drafter, Placed};
 use crate::lower::{Breadth, Ownable};
 use crate::place::Placement;
 use crate::rng::Rng;
-use crate::{Forecast, Model, Precedent};
+use crate::{Costs, Forecast, Model, Precedent};
 
 /// A striped exchange is chosen if a step should take no more than this share of a direct one's time.
 const WORTH_STRIPES: f64 = 1.0;
@@ -16,6 +16,9 @@ const WORTH_OWNERS: f64 = 0.95;
 /// A nested exchange replaces a flat one only if it cuts a step to this share. Each of its further hops waits for the slowest
 /// of many frames, which a forecast leaves out.
 const WORTH_NESTING: f64 = 0.65;
+/// Weights that take a link this long have a flat exchange if that fits, since it has the fewest bytes and hops. Forecasts cannot tell the
+/// forms apart then, because they let nothing overtake on a link.
+const BULKY_SECONDS: f64 = 0.05;
 /// Replicas go on more machines only if that should cut a step to this share.
 const WORTH_MORE_MACHINES: f64 = 0.95;
 /// Tables' rows have owners at first only if they are this share of all that owners could take. Those need later steps' ids, and so
@@ -206,6 +209,16 @@ impl Drafter<'_> {
 
     /// The first of the choices is the simplest, and any other that does not fit is passed over.
     fn best(&self, placed: &Placed, choices: &[Choices]) -> Result<(Draft, Judgement), GraphError> {
+        let is_bulky = |costs: &Costs| {
+            let seconds = placed.ownable.bytes(self.flow, false) / costs.network_bytes_per_second;
+            costs.runs_in_succession && seconds >= BULKY_SECONDS
+        };
+        if let Some(&flat) =
+            choices.iter().find(|it| it.form == ExchangeForm::Flat && is_bulky(self.request.costs))
+            && let Ok(judged) = self.judge(placed, flat)
+        {
+            return Ok(judged);
+        }
         let mut drafts = self.threads.map(choices, &|&choices| self.judge(placed, choices)).into_iter();
         let mut best = drafts.next().expect("some exchange is always offered")?;
         // All forms wait for the same machines.

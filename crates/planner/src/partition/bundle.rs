@@ -6,10 +6,11 @@
 
 use rustc_hash::FxHashMap;
 use stepwise_graph::NodeId;
-use stepwise_program::Place;
+use stepwise_program::{Departure, Place};
 
 use super::piggyback::find_riders;
 use crate::net::{Dispatch, Net, Wires};
+use crate::overlap::Timetable;
 
 /// One send and its receive.
 #[derive(Clone)]
@@ -26,6 +27,8 @@ pub(crate) struct Message {
     pub is_mirrored: bool,
     /// If it can ride with another frame, the fewest earlier steps that must be running for it to wait for one.
     pub least_lead: Option<u32>,
+    /// When it should leave, if its step has a timetable.
+    pub due: Option<Departure>,
 }
 
 impl Message {
@@ -37,12 +40,12 @@ impl Message {
     }
 }
 
-pub(crate) fn bundle(net: &Net) -> Vec<Message> {
-    let rounds = delay_arrivals(net, &earliest_rounds(net));
+pub(crate) fn bundle(net: &Net, timetable: &Timetable) -> Vec<Message> {
+    let rounds = delay_arrivals(net, &net.rounds());
     let mut messages: Vec<Message> = Vec::new();
     let mut open: FxHashMap<_, usize> = FxHashMap::default();
-    let moves = net.work.iter().zip(rounds).filter(|(work, _)| work.action.is_none());
-    for (work, round) in moves {
+    let moves = net.work.iter().zip(rounds).enumerate().filter(|(_, (work, _))| work.action.is_none());
+    for (position, (work, round)) in moves {
         let wire = net.wire(work.inputs[0]);
         let (from, to, chained) = (wire.place, work.place, wire.chained && work.mirror_hop.is_none());
         let (mut index, is_mirrored) = (messages.len(), work.mirror_hop.is_some());
@@ -51,7 +54,8 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
             let round = work.mirror_hop.map_or((false, round), |hop| (true, hop));
             let is_apart = wire.dispatch == Dispatch::Apart && !is_mirrored;
             let large = net.large_nodes.get(&wire.node).filter(|_| !is_mirrored);
-            index = *open.entry((from, to, chained, round, is_apart, large)).or_insert(index);
+            let period = (chained && large.is_none()).then(|| timetable.period(position));
+            index = *open.entry((from, to, chained, round, is_apart, large, period)).or_insert(index);
         }
         if index == messages.len() {
             let (sent, received) = (Wires::new(), Wires::new());
@@ -65,27 +69,17 @@ pub(crate) fn bundle(net: &Net) -> Vec<Message> {
                 chained,
                 is_mirrored,
                 least_lead: None,
+                due: None,
             });
         }
         let message = &mut messages[index];
+        message.due = message.due.into_iter().chain(timetable.due(position)).min();
         message.sent.push(work.inputs[0]);
         message.received.extend(work.outputs());
         message.bytes = message.bytes.saturating_add(wire.size.bytes);
     }
     find_riders(net, &mut messages);
     messages
-}
-
-/// For each piece of work, the most moves on any path that ends with it.
-fn earliest_rounds(net: &Net) -> Vec<u32> {
-    let mut made = vec![0; net.wires.len()];
-    let round = |work: &crate::net::Work| {
-        let round =
-            work.needs().map(|wire| made[wire.index()]).max().unwrap_or(0) + u32::from(work.action.is_none());
-        work.outputs().for_each(|wire| made[wire.index()] = round);
-        round
-    };
-    net.work.iter().map(round).collect()
 }
 
 /// Moves some work to the round in which its results are first needed: that of each task, the moves into it, and

@@ -39,6 +39,8 @@ pub(crate) fn machine_plans(
             sender.mirrored.extend(message.is_mirrored.then_some((message.to, edge)));
             sender.trailing.extend(message.trails(net).then_some((message.to, edge)));
             sender.riders.extend(message.least_lead.map(|lead| (message.to, edge, lead)));
+            let due = message.due.filter(|_| message.to.machine() != from);
+            sender.departures.extend(due.map(|due| (message.to, edge, due)));
         }
     }
     for (place, program) in programs {

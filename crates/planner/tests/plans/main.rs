@@ -6,6 +6,7 @@ mod chain;
 mod delay;
 mod equivalence;
 mod models;
+mod overlap;
 mod patch;
 mod pipeline;
 mod placement;

@@ -356,7 +356,10 @@ impl Agent {
                     }
                 }
             }
-            PeerMessage::Fragment(..) | PeerMessage::SideLinkTo(_) => {}
+            PeerMessage::Fragment(..)
+            | PeerMessage::SideLinkTo(_)
+            | PeerMessage::Offer(_)
+            | PeerMessage::Grant(..) => {}
             PeerMessage::Awake(backup, keys) => self.hear_awake(backup, keys),
             PeerMessage::Staged(key) => self.staged(key, Place::Agent(peer)),
             PeerMessage::Stream((from, to), message) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use stepwise_program::{Action, EdgeId, MachineId, MachinePlan, Place, Program, Seat, TaskId};
+use stepwise_program::{Action, Departure, EdgeId, MachineId, MachinePlan, Place, Program, Seat, TaskId};
 use stepwise_protocol::control::{Install, InstalledPart, PlanStamp, Report};
 use stepwise_protocol::step::{Launch, Transfer};
 use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
@@ -34,6 +34,8 @@ pub(super) struct Part {
     riders: FxHashMap<(Place, EdgeId), usize>,
     /// [`MachinePlan::trailing`].
     trailing: FxHashSet<(Place, EdgeId)>,
+    /// [`MachinePlan::departures`].
+    departures: FxHashMap<(Place, EdgeId), Departure>,
     fan_ins: FanIns,
     exchanges_rows: bool,
     holds_shards: bool,
@@ -79,6 +81,7 @@ impl Agent {
         let guests = plan.repeats.seats().filter(|(backup, _)| backup.host == self.id());
         let seating = [(self.id(), Seat::OWN)].into_iter().chain(guests.map(|(it, seat)| (it.part, seat)));
         let (mut seats, mut riders, mut trailing) = (Vec::new(), FxHashMap::default(), FxHashSet::default());
+        let mut departures = FxHashMap::default();
         for (part, seat) in Vec::from_iter(seating) {
             let plan = match seat {
                 Seat::OWN => &mut plan,
@@ -101,6 +104,7 @@ impl Agent {
             }
             riders.extend(plan.riders.iter().map(|&(to, edge, lead)| ((to, edge.at(seat)), lead as usize)));
             trailing.extend(plan.trailing.iter().map(|&(to, edge)| (to, edge.at(seat))));
+            departures.extend(plan.departures.iter().map(|&(to, edge, due)| ((to, edge), due)));
             seats.push(Seated { part, tasks });
         }
         self.take_part(id);
@@ -113,6 +117,7 @@ impl Agent {
                 seats,
                 riders,
                 trailing,
+                departures,
                 fan_ins,
                 exchanges_rows,
                 holds_shards,
@@ -244,6 +249,15 @@ impl Agent {
         (launches >= LEAST_LAUNCHES_IN_A_ROW && self.echoes.share_a_host()).then_some(())?;
         let &Part { stamp, holds_shards, .. } = self.parts.get(&plan)?;
         Some(Crowd { own: self.id(), machines: stamp?.1.machines, holds_shards, launches })
+    }
+
+    /// When a transfer to a host is to leave, if its plan says. A step that has just been staged here is taken to be of the latest plan.
+    pub fn departure(&self, host: MachineId, &Transfer { key, edge, .. }: &Transfer) -> Option<Departure> {
+        let part = self.part_for(key).or_else(|| self.parts.get(&self.streak.0));
+        let Part { plan, departures, .. } = part.filter(|it| !it.departures.is_empty())?;
+        let guest = plan.repeats.seats().find(|(backup, seat)| (backup.host, *seat) == (host, edge.seat()));
+        let to = Place::Agent(guest.map_or(host, |(backup, _)| backup.part));
+        departures.get(&(to, edge.position())).copied()
     }
 
     /// Whether [`Self::advance`] has anything to do.

@@ -80,14 +80,12 @@ impl Ownable {
 
     /// The share of tables' rows in all that a machine could have for owners.
     pub fn share_of_rows(&self, flow: &Flow) -> f64 {
-        let bytes = |is_table| {
-            self.families
-                .iter()
-                .filter(|it| it.is_table() == is_table)
-                .map(|it| it.bytes(flow) as f64)
-                .sum::<f64>()
-        };
-        bytes(true) / (bytes(true) + bytes(false)).max(1.0)
+        self.bytes(flow, true) / (self.bytes(flow, true) + self.bytes(flow, false)).max(1.0)
+    }
+
+    /// What a machine could have for owners: of tables' rows, or else of dense weights.
+    pub fn bytes(&self, flow: &Flow, of_tables: bool) -> f64 {
+        self.families.iter().filter(|it| it.is_table() == of_tables).map(|it| it.bytes(flow) as f64).sum()
     }
 
     /// For each set of replicas that trains tables, how many machines have those replicas and those tables.
