@@ -13,7 +13,7 @@ import os
 import secrets
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 from tqdm.auto import tqdm
@@ -175,11 +175,15 @@ class _Predicting(Scoring):
         return None if session is self._step.session else session
 
     def _run_in_place(self) -> bool:
-        """False if a fork must go on. Its own session hears of any rollback, and the program's is left to."""
-        with self._patiently(self._step.session._open_onlooker) as session:
+        """False if a fork must go on. Sessions of its own accept any rollback, and the program's does not.
+
+        The history is read on a second one, since a session's calls wait for its steps.
+        """
+        opener = self._step.session._open_onlooker
+        with self._patiently(opener) as scorer, self._patiently(opener) as session:
             while (loss := self._last_loss_if_as_saved(session)) is not None:
                 try:
-                    self._write(session, loss)
+                    self._write(scorer, lambda: self._last_loss_if_as_saved(session) == loss)
                     return True
                 except WeightsMayHaveChanged:
                     continue
@@ -209,8 +213,8 @@ class _Predicting(Scoring):
         )
         return [it for it in range(files) if it not in written]
 
-    def _write(self, session: Session, loss: int | None = None) -> None:
-        """Writes the files that the folder lacks. With a `loss`, it is in the workspace itself."""
+    def _write(self, session: Session, were_as_saved: Callable[[], bool] = lambda: True) -> None:
+        """Writes the files that the folder lacks, while the weights of the steps so far `were_as_saved`."""
         batches, files = self._data.steps_per_epoch, self._unwritten()
         filing, orders = Filing(files, batches, self._job.batches_a_file), deque[Order]()
         step = self._patiently(lambda: self._writer(session), self._other(session))
@@ -229,7 +233,7 @@ class _Predicting(Scoring):
                 order, (hash, _, state) = orders.popleft(), result.value.tolist()
                 scored, written = filing.note(order, hash, state)
                 if scored is not None:
-                    if loss is not None and self._last_loss_if_as_saved(session) != loss:
+                    if not were_as_saved():
                         raise WeightsMayHaveChanged
                     filing.accept(scored)
                 if written is not None:

@@ -26,7 +26,7 @@ FILES, FILE_ROWS, TOWER_EXAMPLES, ROUNDS = 32, 1 << 18, 1024, 3
 def predict(options: Options) -> dict[str, Any]:
     """larkspur's model scores 8 million examples in files with sw.predict, on the cores that it may use."""
     cores = len(os.sched_getaffinity(0))
-    options = options.with_size(max(cores // 4, 1), cores, 1)
+    options = options.with_size(cores, cores, 1)
     with (
         tempfile.TemporaryDirectory(prefix="stepwise-", dir=options.input_folder) as folder,
         open_site(dataclasses.replace(options, input_folder=folder)) as site,
