@@ -1,5 +1,7 @@
 # Twins: two machines for one part
 
+*Twins have been replaced by [backups of whole parts](choosing-backups.md). This is the design that lost.*
+
 **Problem.** Each hop of a step waits for the last of 50 machines. A prototype in which pairs of machines compute the same towers, with spare owners, took 11 to 14 ms a step where one machine for each took 25 to 88.
 This is the first cut of that in the planner. **It is not whole, and no search chooses it.**
 

@@ -31,9 +31,14 @@ impl Drafter<'_> {
         if cover == Cover::None {
             return uncovered(draft);
         }
+        // Unasked, it takes no further machines. Those are the least steady, and a plan that brings them in starts with a pause.
+        let is_asked_for = asked.is_none_or(|it| it.cover.is_some());
         let most_machines = asked.and_then(|it| it.machines).map_or(usize::MAX, |it| it as usize);
-        let (parts, setting) =
-            (cover::find_parts(&draft.net, placement.root, !is_open), (self.flow, self.cluster, placement));
+        let most_machines = if is_asked_for { most_machines } else { 0 };
+        let (parts, setting) = (
+            cover::find_parts(&draft.net, placement.root, is_asked_for),
+            (self.flow, self.cluster, placement),
+        );
         let backups = cover::choose_hosts((cover, most_machines), &parts, setting, &self.pins, &draft.fit);
         // Backups take links and memory, so a guess at stalls that nobody has seen is not enough.
         let costs = self.request.costs;

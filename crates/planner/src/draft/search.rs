@@ -26,8 +26,9 @@ const WORTH_MORE_MACHINES: f64 = 0.95;
 const LEAST_SHARE_OF_ROWS: f64 = 0.125;
 /// The number of owners is searched for only if an average machine's frames take this share of a step.
 const LEAST_SHARE_OF_FRAMES: f64 = 0.1;
-/// Any frame may be late, which a forecast leaves out. So in that search, frames count this many times more.
-const FRAME_PENALTY: f64 = 4.0;
+/// Any frame may be late, which a forecast leaves out. So in that search, frames count this many times more. It is fitted to seven
+/// numbers of owners on real machines: see `journal/choosing-backups.md`.
+const FRAME_PENALTY: f64 = 3.6;
 /// The search goes at most this far from the usual number of owners, since each step takes as long as a draft.
 const MOST_THINNING: i8 = 2;
 
