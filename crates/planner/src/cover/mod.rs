@@ -1,24 +1,14 @@
 //! Gives machines' parts of a plan second hosts, so that a step need not wait for a late machine.
 //!
-//! `parts` finds those that could run anywhere and that no commit need hear from, `hosts` chooses a machine for each, and `guests` puts
+//! `parts` finds those that could run anywhere and that no commit need hear from, and `hosts` chooses a machine for each. `partition::guests` puts
 //! copies of them there. No program changes, so a draft can be judged with and without backups.
 
-mod guests;
 mod hosts;
 mod parts;
 
-use std::collections::BTreeSet;
-
-pub(crate) use guests::{refresh_senders, seat_guests};
 pub(crate) use hosts::{choose_hosts, count_guests};
 pub(crate) use parts::{find_parts, tie_loose_ends};
-use stepwise_program::{Backup, MachineId};
-
-/// The machines that have a backup, and those that have nothing but guests.
-pub(crate) fn excused(backups: &[Backup], has_work: impl Fn(MachineId) -> bool) -> BTreeSet<MachineId> {
-    let idle = backups.iter().map(|backup| backup.host).filter(|&host| !has_work(host));
-    idle.chain(backups.iter().map(|backup| backup.part)).collect()
-}
+use stepwise_program::Backup;
 
 /// A line for a plan's description, or nothing if it has no backups.
 pub(crate) fn describe(backups: &[Backup]) -> String {

@@ -61,7 +61,11 @@ impl Draft {
     }
 
     fn model(&self) -> Model {
-        Model::new((&self.net, &self.messages, &self.order), &self.fit, &self.backups)
+        Model::new(
+            (&self.net, &self.messages, &self.order),
+            (self.fit.most_in_flight, self.fit.step.clone()),
+            &self.backups,
+        )
     }
 }
 

@@ -239,5 +239,5 @@ impl Drafter<'_> {
 }
 
 fn is_worth_more_machines(wider: &Forecast, known: &Forecast) -> bool {
-    wider.seconds <= WORTH_MORE_MACHINES * known.seconds
+    wider.seconds - wider.holders_lateness <= WORTH_MORE_MACHINES * (known.seconds - known.holders_lateness)
 }

@@ -1,6 +1,7 @@
 //! From placed instructions to programs: transfers, their bundling into messages, and the launch tree.
 
 mod bundle;
+mod guests;
 mod late_reads;
 mod launch;
 mod mirror;
@@ -13,13 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(crate) use bundle::{Message, bundle};
+pub(crate) use guests::refresh_senders;
 pub(crate) use launch::MOST_FAN_OUT;
 pub(crate) use mirror::mirror_writes;
 pub(crate) use stages::check_stages;
 use stepwise_program::{Action, Backup, MachineId, MachinePlan, Place};
 pub(crate) use transfers::insert_transfers;
 
-use crate::cover;
 use crate::links::Links;
 use crate::net::Net;
 use crate::threads::Threads;
@@ -61,7 +62,7 @@ pub(crate) fn machine_plans(
     let writers: BTreeSet<_> = writes.map(|work| work.place.machine()).collect();
     let uses = net.work.iter().filter(|work| work.action.as_ref().and_then(Action::shard).is_some());
     let holders: BTreeSet<_> = uses.map(|work| work.place.machine()).collect();
-    let excused = cover::excused(backups, |machine| machines.contains_key(&machine));
+    let excused = guests::excused(backups, |machine| machines.contains_key(&machine));
     let mut members = Vec::from_iter(machines.keys().copied().filter(|machine| !excused.contains(machine)));
     members.sort_by_key(|machine| (!writers.contains(machine), !holders.contains(machine)));
     let counts = [holders.len(), members.len()];
@@ -74,6 +75,6 @@ pub(crate) fn machine_plans(
     let both_ways: BTreeSet<_> =
         pairs.into_iter().filter(|(a, b)| a != b).flat_map(|(a, b)| [(a, b), (b, a)]).collect();
     both_ways.into_iter().for_each(|(machine, peer)| machines.entry(machine).or_default().peers.push(peer));
-    cover::seat_guests(&mut machines, backups, excused);
+    guests::seat_guests(&mut machines, backups, excused);
     machines.into_iter().map(|(machine, part)| (machine, part.into())).collect()
 }

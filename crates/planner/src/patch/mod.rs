@@ -20,7 +20,7 @@ use stepwise_program::{Action, Homes, MachineId, Repeats, ShardRef, Standbys, Ta
 use self::editor::{Editor, program_of, standby_work};
 use self::heirs::Heir;
 use self::moves::Move;
-use crate::cover;
+use crate::partition::refresh_senders;
 use crate::pins::Pins;
 use crate::place::shard_bytes;
 use crate::{Cluster, Costs, Plan};
@@ -115,7 +115,7 @@ fn review_backups(
     rewritten: &mut BTreeSet<MachineId>,
 ) {
     if !has_takeovers && rewritten.is_disjoint(&repeats.excused) {
-        return cover::refresh_senders(&mut plan.machines, rewritten, repeats);
+        return refresh_senders(&mut plan.machines, rewritten, repeats);
     }
     rewritten.extend(plan.machines.keys().filter(|_| !has_takeovers));
     plan.machines.values_mut().for_each(|part| Arc::make_mut(part).repeats = Repeats::default());

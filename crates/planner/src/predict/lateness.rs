@@ -18,11 +18,18 @@ const WAKING_SHARE: f64 = 0.5;
 /// Backups that sleep make a calm step this much longer, for the transfers that are kept and compared and for false alarms.
 const COST_OF_BACKUPS: f64 = 0.04;
 
+pub(super) struct Lateness {
+    pub seconds: f64,
+    /// The part of that which is lost to machines that only hold shards.
+    pub of_holders: f64,
+    pub machines: usize,
+}
+
 impl Model {
-    /// The seconds that are added to a step which would otherwise take `usual` ones, and the number of machines that it has.
+    /// The seconds that are added to a step which would otherwise take `usual` ones.
     ///
     /// No plan can leave a machine that only holds shards. It counts by itself, or one that is very late would hide all the others.
-    pub(super) fn lateness(&self, cluster: &Cluster, costs: &Costs, usual: f64) -> (f64, usize) {
+    pub(super) fn lateness(&self, cluster: &Cluster, costs: &Costs, usual: f64) -> Lateness {
         let (machines, overlap) =
             (self.frames_on_the_chain(), f64::from(self.overlap.min(self.useful_window(costs))));
         let tasks = self.places.iter().filter_map(|&place| cluster.task(place));
@@ -35,14 +42,19 @@ impl Model {
         let slack = if self.looks_ahead && self.useful_window(costs) > 1 { STEPS_OF_SLACK } else { 1.0 };
         let [holding, others] =
             [holding, others].map(|terms| lateness(&terms, &self.backups, costs, usual * overlap));
-        ((others + holding / slack) / overlap, machines.len())
+        Lateness {
+            seconds: (others + holding / slack) / overlap,
+            of_holders: holding / slack / overlap,
+            machines: machines.len(),
+        }
     }
 
     /// What a step that takes about `usual` seconds would gain by these backups, which sleep. It is negative if they cost more.
     pub(super) fn gain_from(&self, backups: &[Backup], cluster: &Cluster, costs: &Costs, usual: f64) -> f64 {
         let mut covered = self.clone();
         covered.backups = backups.iter().map(|&backup| (backup.part, backup)).collect();
-        let loss = |model: &Self| model.lateness(cluster, costs, usual).0 + model.cost_of_backups(usual);
+        let loss =
+            |model: &Self| model.lateness(cluster, costs, usual).seconds + model.cost_of_backups(usual);
         loss(self) - loss(&covered)
     }
 

@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 use stepwise_graph::{NodeId, VariableRef};
 use stepwise_program::{Action, Backup, LEAST_REACH, MachineId, Place, Register, ShardRef, Takeover};
 
-use crate::memory::MemoryFit;
 use crate::net::{Net, WireId};
 use crate::partition::Message;
 use crate::step_memory::StepMemory;
@@ -64,14 +63,14 @@ pub(super) enum Kind {
 impl Model {
     pub(crate) fn new(
         (net, messages, order): (&Net, &[Message], &[u32]),
-        fit: &MemoryFit,
+        (most_in_flight, step_memory): (u32, StepMemory),
         backups: &[Backup],
     ) -> Self {
         let model = Self {
             overlap: net.overlap,
-            step_memory: Some(fit.step.clone()),
+            step_memory: Some(step_memory),
             backups: backups.iter().map(|&backup| (backup.part, backup)).collect(),
-            ..Self::without_jobs(fit.most_in_flight)
+            ..Self::without_jobs(most_in_flight)
         };
         let (processes, needs, stores, owned) = Default::default();
         let jobs = Vec::with_capacity(2 * messages.len() + net.work.len());

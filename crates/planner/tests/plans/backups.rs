@@ -189,7 +189,7 @@ fn backups_are_chosen_where_machines_stall_and_fewer_machines_where_allowed_howe
             assert!((14..60).step_by(5).all(is_covered), "{}", plan.description);
         }
         let machines = BTreeSet::from_iter(free.precedent.spreads[0].1.iter().map(|task| task.machine));
-        assert!(machines.len() <= 25, "{}", free.description);
+        assert_eq!(machines.len(), 25, "{}", free.description);
     }
 }
 

@@ -5,8 +5,14 @@ use std::sync::Arc;
 
 use stepwise_program::{Action, Backup, MachineId, MachinePlan, Place, Repeats};
 
+/// The machines that have a backup, and those that have nothing but guests.
+pub(super) fn excused(backups: &[Backup], has_work: impl Fn(MachineId) -> bool) -> BTreeSet<MachineId> {
+    let idle = backups.iter().map(|backup| backup.host).filter(|&host| !has_work(host));
+    idle.chain(backups.iter().map(|backup| backup.part)).collect()
+}
+
 /// Gives each host a copy of its guest's part, and links it to all who send to that part or hear from it.
-pub(crate) fn seat_guests(
+pub(super) fn seat_guests(
     machines: &mut BTreeMap<MachineId, MachinePlan>,
     backups: &[Backup],
     excused: BTreeSet<MachineId>,
