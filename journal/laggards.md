@@ -1,66 +1,110 @@
 # Pairs, backups and laggards: the worker's side
 
-*This is a design. Only what the first section lists has been built.*
+**Problem.** With [far rows and launches off the chain](off-the-chain.md), a step waits for the latest machine with replicas, twice. On 60 real machines that was half of a step, and which machine it is changes within a minute.
+Running a late machine's work on another hides that, but only if nothing else waits for the late one: no launch, no commit, no abort and no memory. [The leader's side](late-and-dead.md) has its own entry.
 
-**Problem.** With [far rows and launches off the chain](off-the-chain.md), a step waits for the latest machine with replicas, twice. Which machine that is changes within a minute.
-Running a late machine's work on another hides that, but only if nothing else waits for the late one: no launch, no commit, no abort and no memory.
+**Outcome.** On all 480 tasks of 60 real machines, a step took 30.6 ms with backups where it took 42.4, in turns, with a fifth of the work repeated. Without two parameter machines whose hosts stalled, it took 19.7, and the prototype's
+bare frames 16.9. What is left is late holders and late owners, which nothing repeats.
 
-## What holds already
+## What is repeated
 
-- Launches and "staged" pass only through machines with shards, so a machine with replicas is a leaf of that tree. The exceptions are cuts, and more than 32 machines for each holder.
-- A receive takes its first transfer and drops any other (`Run::receive`). One for a step that has ended here is dropped, and fragments are put together for each sender apart. [Twins](twins.md) use this.
-- A transfer names its workspace, epoch and ticket, and `is_live` refuses those that have committed or been aborted. Tickets are never used again within an epoch.
-- The directory picks far ids out of the ids that were first sent. So whoever runs a leaf needs only marks, far rows and owners' values, and answers nothing before its gradients, apart from its near ids.
-
-## Transfers addressed to parts
-
-An edge is a position in the receiver's program, so it already names what is received and not who sends it. Two machines that run one part send to the same edges, and that is all that pairs need.
-
-Backups need the other direction too. `Send { to, edge }` becomes `Send { part, edge }`, with a table in the agent from each part to its machines, and each part becomes a program of its own
-in the executor, so that its edges are the same wherever it runs. `Transfer` then gains the part, with a default for old plans. `Takeover`'s renumbering of edges goes: a takeover only edits the table.
-The table must travel in the launch, as a short list of differences from the plan. If it were a command of its own, two senders could disagree about one step, and a backup would wait for ever for the other half of its inputs.
-
-**The first frame wins only if both are the same frame.** Results do not depend on timing, but *routes* do: marks follow from previews. Both runs of a leaf must therefore take their marks from the one directory, and no part that has a `Preview` may be doubled.
-For the same reason, a spare owner must be sent the loans that its owner was.
-
-## A commit that waits for no leaf
-
-A machine is *excused* from "staged" if everything that it runs is *covered*: an output of it is needed by a send to a process that reports, or by another covered instruction. A reporting process ends only when all its receives have come,
-so by then one run of each excused instruction has succeeded. The planner computes this in one backward pass, and the parent still launches an excused child but leaves it out of `Staging::awaited`.
-
-| Not covered | What to do |
+| Option | Verdict |
 |---|---|
-| A check that feeds no write and no fetch | Add a `Signal` after it, which rides in the frame of gradients |
-| The input that a `Choose` passes over | The same, since it can fail |
-| An owner's update, and its `Keep` | **Owners must report.** A step's sums do not depend on its loans, so it could commit while its owner still waited for one. The watermark would then drop that loan's fragments (`SendQueues::take_due`), or an abort would drop the run (`drop_stale`), and the next recall would wait for ever |
+| [Twins](twins.md): a pass over the net that repeats marked work, and shares receives | Replaced. It needed a mark on every piece of work, and messages that never mixed a leaf's tensors with an owner's |
+| Instructions in the host's own programs, behind a gate | Not built. Every step would pay for the sleeping ones' slots, no run could end before the watermark, and fusion would have to keep the two apart |
+| Each leaf as a program of its own, with sends addressed to leaves | Our first design. It would cover an owner's towers too, but changes every send, the bundling and the patches |
+| **A whole machine's part, copied as it is to another machine as a *guest*** | Kept. No program changes, the planner needs one pass over the finished plan, and a pair is a guest that is always awake |
 
-A failure of an excused part needs a distinction that `Failure` nearly has. An operation that refuses its inputs does so on both machines, and may be reported at once. A shortage, or a transient failure, is one machine's: the leader counts it
-against that machine, and fails the attempt only when every machine of the part has failed. It must also accept such a report after the step has committed, where today it finds no attempt and forgets it.
+What decided it: **an owner's towers need no backup, since its stall stops the chain anyway.** So only machines that keep nothing between steps are worth covering, and those can be copied whole. A stateless relay is covered by the same rule.
+A guest has a *seat* on its host, which is the top byte of an edge. Transfers, fragments and the channels to tasks therefore did not change, and an old master's plan is one with an empty table.
 
-## Laggards and stale frames
+## The protocol
 
-| Rule | Why | How the simulator would miss it |
+| Role | Does | Where |
 |---|---|---|
-| An excused run is dropped when the watermark passes its step, in the agent and its tasks | Today a running step is dropped only by an epoch or an abort. A laggard would run every old step, and wait for ever for inputs that nobody sent it | Leftovers at the end of a seed |
-| A sender leaves out a machine that has left two steps unanswered, and only while the part has another that has not | It bounds what is queued for a sleeper. Without the second half, both could be left out | A hang |
-| A leaf takes a step only if it has all of that step's inputs, so senders need not agree on when they stopped | Each decides alone. The incomplete runs go by the first rule | A hang |
-| Launches for a machine that does not read are dropped from its queue, the oldest first | An hour of launches is 300,000 messages. A leaf has no registers, so it needs no predecessor | A bound on memory |
-| A machine that has not acknowledged an abort is left out of the table until it has | The leader now waits for every answer before it launches again. A laggard's frames of aborted tickets are refused by `Abort::has_ended` at each receiver, so only the receivers need answer | An abort while a machine is frozen |
-| A broken link to an excused machine is reported, and ends no epoch | Its lost frames only make incomplete runs | Epochs are counted |
+| Sender | Gives a transfer to each host that is running its step, and keeps it for the others until the step commits | `agent::backups` |
+| Receiver | Takes the first transfer. Once 70% of a fan-in has come, it waits a while and then wakes the backup of each part that it lacks | `backups::{arrivals, patience}` |
+| Host | Runs the steps that it is woken for, and tells all its guest's senders so | `agent::guests` |
+| Any | Drops a step that the watermark has passed, in the agent and its tasks | `Executor::commit` |
 
-Two things in the agent need care. `FanIns` sleeps on the peer that came last, and must listen to every machine of a doubled part.
-`Piggyback` counts the steps that are running on its own machine, so a laggard would hold its ids for longest just when it is behind: it should hold nothing for a step that the watermark has passed.
+Receivers are also the senders of the next step's weights, and all miss the same machine at once. So they mostly push what they have kept before the host has asked, and a wake costs one hop. The host's word is what makes it sure:
+senders need never agree on who is awake. A wake names only steps that have been launched, so a lost one is a fault that the leader counts against those very steps.
+
+Two rules need no quorum. A broken link wakes the peer's backup at once, and a step that has taken 0.5 s and three times the usual wakes those of all that it lacks.
+
+Memory behind a sleeper is bounded three times over. What is kept for it goes at the watermark, launches name it as absent after 0.5 s, and then nothing is sent to it. We had planned that each sender would stop after two unanswered steps,
+as the prototype does. That needs acknowledgements, and leaves a step hanging unseen if the other host then dies.
+
+Steps that other sessions have overtaken hold the watermark's floor back, perhaps for an hour. Executors therefore now go by which tickets have been passed, and not by the floor.
+
+## When to wake, and for how long
+
+Real machines' noise is 10 to 15% a run, which hides any choice here. So we played the recorded stalls of 50 machines through a model of the chain: 3.7 ms for a leaf, 70% more with a guest, 1.2 for an owner and 2 for a hop. Its calm step is 8.9 ms.
+
+| In the model, with 12 owners | ms a step | Slowest 1% | Work repeated |
+|---|--:|--:|--:|
+| No backups | 25.7 | 75 | 0 |
+| Woken for the late step only | 16.7 | 30 | 7% |
+| And for the next 6, or 16 | 14.1, 13.5 | 27 | 14, 22% |
+| The same, with the steadiest hosts for the least steady parts | 13.2, 12.6 | 25, 22 | 14, 21% |
+| Each late step adds 12 to a part's credit | 12.5 | 23 | 22% |
+| That, with spare owners that cost nothing | 12.3 | 23 | 23% |
+| That, if a guest cost its host 30% and not 70% | 11.7 | 23 | 22% |
+| Always awake | 11.8 | 16 | 76% |
+
+- **Staying awake is most of the gain,** since stalls come in bursts. Credit that adds up gains nothing over starting the count again.
+- **Spare owners gain 2% once the owners are the steadiest machines,** and the prototype's gained 4% on real ones (16.3 against 16.9 ms). We did not build them. That holds only while owners are chosen again as soon as one turns bad.
+- The first build (`8ddfad82`) stayed awake for 6 steps after every late one. On a busy box, machines are often late without stalling, and it repeated enough to cost 6% when all was calm. With two stalling holders, a striped exchange repeated half of its work.
+  **Now a backup is woken for two steps, and stays for 16 only if it has won.** The model gives the same pace for the same work repeated. Each false alarm lengthens the wait by 4%, each win shortens it by three times that, and so it settles where a quarter of the wakes win.
+
+An agent on a crowded host sleeps on the last sender of each fan-in. It now also listens to that part's awake backups, and for no longer than its patience, or it would never see a quorum. One that is running a guest hears everyone.
 
 ## Digests
 
-A faulty processor would make results depend on which frame won. The sender of a doubled transfer adds a 64-bit hash of its tensors, so that the receiver hashes nothing on the chain. The receiver keeps `(step, edge, peer, hash)` for the
-last 64 steps, which outlasts the run, and compares each repeat. A loser that is too late to send its frame can send the hash alone. A difference goes to the leader in a report of its own, with both machines and the step, and stops the workspace.
+A faulty processor would make results depend on which frame won. We had planned that senders would hash. **The receiver does,** with XXH3, as each transfer arrives: the bytes are then in its cache, only the last of a fan-in is on the chain,
+no message changes, and a transfer that left before anyone thought of a backup is covered too. Digests outlast their step by 64 steps. Kernels give one NaN only, so a diverging job raises no false alarm.
 
-That may be after the commit, since waiting for the second hash is waiting for the laggard. So it detects and does not prevent, and the error must say from which step the variables are in doubt. Saves should wait for the comparisons that are due, or for their machines to be given up.
+This detects and does not prevent, since waiting for the second digest is waiting for the laggard. A step that the laggard drops is never compared.
 
-## Order of work
+## Traces
 
-1. Excused leaves and the first rule, for pairs. A frozen twin then holds up no commit, which is the first thing that a test can see.
-2. Leaving laggards out, aborts and broken links. A dead twin is then only a late one.
-3. Digests, before pairs are chosen by default.
-4. Parts as programs, and the table in the launch, for backups on request.
+A receive that a backup had filled was matched with the late machine's send. That arrived before it left, so the clocks were moved, and the table blamed a machine that nobody had waited for. Guests are now traced, agents record who filled each receive,
+and the phases leave out what a run did after the last of its sends that was taken (`trace::hosts`).
+
+## What it gained
+
+Steps a minute on ten cores of a shared box, as 4 parameter and 24 compute machines of one task, with a striped exchange. Agents were frozen as real hosts had stalled. Each is a run of 4 s, in turns.
+
+| | Calm | Compute machines stall | All stall |
+|---|---|---|---|
+| No backups | 15,767, 15,612 | 9,151, 5,758 | 9,187, 7,568 |
+| `8ddfad82` | 15,324, 14,029 | 13,116, 11,837 | 11,148, 12,412 |
+| No backups, later | 14,664, 13,283, 14,095 | 9,583, 8,199, 5,771 | 7,350, 6,855, 6,215 |
+| Staying awake only after a win | 13,189, 14,163, 14,749 | 12,732, 12,763, **3,216** | **4,958,** 11,850, 11,276 |
+
+We have not explained the two in bold. Sixteen more runs of that build, made to catch one, gave 9,942 to 14,754. The box's other cores were under a load of 50 to 80.
+
+With each of 16 machines frozen for a tenth of the time, a step took 4.03 times as long as a calm one without backups, and 1.46 times with them, in one run each. The four holders alone account for 1.37.
+
+At full size on those ten cores, backups gained nothing under stalls (2,000 and 2,133 against 1,952 and 2,111, with the first build). The cores are then the limit, and a frozen machine only lends its core to another.
+
+On real machines, with the first build, as the geometric mean of three runs of 3.5 s in turns:
+
+| ms a step | No backups | Backups |
+|---|--:|--:|
+| All 480 tasks, while two holders stalled | 42.4 | 30.6 |
+| All tasks, without those two | | 19.7 |
+| 25 machines, while they stalled | 22.3 | 24.9 |
+
+**Pairs lost** to the same number of machines with no twins, 33 ms against 20, in a turn when the holders were at their worst. Owners then send everything twice.
+
+## What still waits
+
+In agents' own records of 54 steps on all tasks, the chain took 24.6 ms: 11.0 for weights to arrive, 7.2 for gradients, 2.1 in tasks and 3.1 in agents. **One owner whose host had turned bad had 9.1 of those.**
+A steady owner's agent is busy for 7 to 9 ms a step and sends 2.6 MB, so fewer owners cover more machines but lengthen the first hop.
+
+## Not done
+
+- A host is sent the dense weights twice, once for each seat, and runs its guest after its own part. The model says that halving a guest's cost is worth 6%.
+- An owner's own towers have no backup. Its leaf could be a part with no machine of its own, and two hosts.
+- A laggard learns that a step is done only from the watermark, so after a stall it runs a few steps in vain.
