@@ -15,7 +15,7 @@ bare frames 16.9. What is left is late holders and late owners, which nothing re
 | Each leaf as a program of its own, with sends addressed to leaves | Our first design. It would cover an owner's towers too, but changes every send, the bundling and the patches |
 | **A whole machine's part, copied as it is to another machine as a *guest*** | Kept. No program changes, the planner needs one pass over the finished plan, and a pair is a guest that is always awake |
 
-What decided it: **an owner's towers need no backup, since its stall stops the chain anyway.** So only machines that keep nothing between steps are worth covering, and those can be copied whole. A stateless relay is covered by the same rule.
+What decided it was the guess that an owner's towers need no backup, since its stall stops the chain anyway. [That was half wrong](#what-still-waits). But then only machines that keep nothing between steps are worth covering, and those can be copied whole. A stateless relay is covered by the same rule.
 A guest has a *seat* on its host, which is the top byte of an edge. Transfers, fragments and the channels to tasks therefore did not change, and an old master's plan is one with an empty table.
 
 ## The protocol
@@ -32,8 +32,9 @@ senders need never agree on who is awake. A wake names only steps that have been
 
 Two rules need no quorum. A broken link wakes the peer's backup at once, and a step that has taken 0.5 s and three times the usual wakes those of all that it lacks.
 
-Memory behind a sleeper is bounded three times over. What is kept for it goes at the watermark, launches name it as absent after 0.5 s, and then nothing is sent to it. We had planned that each sender would stop after two unanswered steps,
+Memory behind a sleeper is bounded. What is kept for it goes at the watermark, launches name it as absent after 0.5 s, and then nothing is sent to it. We had planned that each sender would stop after two unanswered steps,
 as the prototype does. That needs acknowledgements, and leaves a step hanging unseen if the other host then dies.
+With one of ten machines frozen for a minute, and 9,000 steps, the two holders' agents grew by 20 MiB in the first 15 s and by nothing after. The longest gap was 44 ms, against 47 before, and no epoch ended. We did not wait for an hour.
 
 Steps that other sessions have overtaken hold the watermark's floor back, perhaps for an hour. Executors therefore now go by which tickets have been passed, and not by the floor.
 
@@ -101,10 +102,19 @@ On real machines, with the first build, as the geometric mean of three runs of 3
 ## What still waits
 
 In agents' own records of 54 steps on all tasks, the chain took 24.6 ms: 11.0 for weights to arrive, 7.2 for gradients, 2.1 in tasks and 3.1 in agents. **One owner whose host had turned bad had 9.1 of those.**
+The last gradient to reach an owner was another owner's in 65% of the steps, a covered machine's own in 31% and a backup's in 4%. Owners that are merely slow, and not frozen, are late twice, and
+**5.4 of that one's 9.1 ms were its own towers',** which a backup could have run.
+
+| ms after the median gradient | 90% | 99% |
+|---|--:|--:|
+| From a covered machine | 2.0 | 5.9 |
+| From a backup | 2.4 | 9.5 |
+| From an owner's towers | 3.6 | 16.4 |
+
 A steady owner's agent is busy for 7 to 9 ms a step and sends 2.6 MB, so fewer owners cover more machines but lengthen the first hop.
 
 ## Not done
 
+- **An owner's own towers have no backup,** and that should come next. The cheapest way is to turn it round: plan each owner on a made-up machine with no towers, and seat that part as a guest that has registers, one host, and reports. Every real machine's own part is then a leaf.
 - A host is sent the dense weights twice, once for each seat, and runs its guest after its own part. The model says that halving a guest's cost is worth 6%.
-- An owner's own towers have no backup. Its leaf could be a part with no machine of its own, and two hosts.
 - A laggard learns that a step is done only from the watermark, so after a stall it runs a few steps in vain.
