@@ -274,7 +274,8 @@ def key_slots(held: Any, keys: Any, padding: int | None = None) -> np.ndarray:
 
     `padding` is the table's. That key may still have a row from before it became the padding.
     """
-    held, keys = np.asarray(held), _as_keys(keys, "key_slots")
+    held = held if isinstance(held, sw.serving.ListedRows) else np.asarray(held)
+    keys = _as_keys(keys, "key_slots")
     keys = keys if padding is None else np.where(keys == _as_keys(padding, "key_slots"), NO_KEY, keys)
     homes = homes_of(keys, len(held))
     hits = (held[homes] == keys.reshape(-1, 1)) & (keys.reshape(-1, 1) != NO_KEY)

@@ -7,6 +7,7 @@ sw.serving.apply("base/", "delta/")
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import json
 import os
@@ -18,11 +19,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stepwise import _core
+from stepwise._graph.tables import NO_KEY
 from stepwise._session.progress import files_bar
 from stepwise._session.records import Checkpoint
 from stepwise.errors import InvalidRequest
 
-__all__ = ["Export", "Rows", "apply", "check", "describe", "export", "load", "read"]
+__all__ = ["Export", "ListedRows", "Rows", "apply", "check", "describe", "export", "load", "read"]
 
 Location = str | os.PathLike[str]
 FILES_AT_ONCE = 8
@@ -61,6 +63,33 @@ class Rows(NamedTuple):
     ids: np.ndarray | tuple[()]
     """They ascend. For a scalar it is `()`."""
     rows: np.ndarray
+
+
+@dataclass(frozen=True)
+class ListedRows:
+    """A variable of a table by key of over 2**26 rows, of which only the written rows are exported.
+
+    Index it with row numbers, as an array. Any other row has no key, and gives zeroes.
+    """
+
+    shape: tuple[int, ...]
+    ids: np.ndarray
+    """They ascend."""
+    rows: np.ndarray
+
+    def __len__(self) -> int:
+        return self.shape[0]
+
+    def __getitem__(self, index: Any) -> np.ndarray:
+        ids, *columns = index if isinstance(index, tuple) else (index,)
+        ids = np.asarray(ids)
+        # Only a table's index is of int64, and zero is a key like any other.
+        blank = NO_KEY if self.rows.dtype == np.int64 else 0
+        found = np.full((*ids.shape, *self.shape[1:]), blank, self.rows.dtype)
+        places = np.asarray(self.ids.searchsorted(ids))
+        is_listed = self.ids.searchsorted(ids, "right") > places
+        found[is_listed] = self.rows[places[is_listed]]
+        return found[(slice(None),) * ids.ndim + tuple(columns)]
 
 
 def export(
@@ -144,28 +173,36 @@ def read(location: Location, *, onto: Export | Location | None = None) -> Iterat
     index = json.loads(shipment.index())
     if "delta" in index:
         _check_base(index["delta"]["base"], onto)
-    count = len(index.get("delta", index["export"])["files"])
+    count = json.loads(shipment.summary())["files"]
     return (rows for position in range(count) for rows in _rows_in(shipment, index, position))
 
 
-def load(location: Location) -> dict[str, np.ndarray]:
-    """Every variable of a full export, whole. Types are as in `read`."""
+def load(location: Location) -> dict[str, Any]:
+    """Every variable of a full export, whole: an array, or else `ListedRows`. Types are as in `read`."""
     shipment = _core.Shipment(os.fspath(location))
     if "delta" in (index := json.loads(shipment.index())):
         raise InvalidRequest("a delta has only some rows: use sw.serving.read, or apply it and load its base")
-    values = {
-        name: np.empty(it["shape"], it["dtype"].replace("bfloat16", "float32"))
-        for name, it in index["export"]["variables"].items()
-    }
+    export, counts, starts = index["export"], collections.Counter[str](), []
+    for it in export.get("lists", ()):
+        starts.append(counts[it["slice"]["variable"]])
+        counts[it["slice"]["variable"]] += it["rows"]
+
+    def room_for(name: str, shape: list[int], dtype: str, listed: bool = False) -> Any:
+        rows = np.empty([counts[name], *shape[1:]] if listed else shape, dtype.replace("bfloat16", "float32"))
+        return ListedRows(tuple(shape), np.empty(len(rows), np.int64), rows) if listed else rows
+
+    values = {name: room_for(name, **it) for name, it in export["variables"].items()}
 
     def load_file(position: int) -> None:
         for name, ids, rows in _rows_in(shipment, index, position):
-            values[name][slice(ids[0], ids[-1] + 1) if isinstance(ids, np.ndarray) and ids.size else ids] = (
-                rows
-            )
+            if isinstance(value := values[name], ListedRows):
+                start = starts[position - len(export["files"])]
+                value.ids[start : start + len(ids)], value.rows[start : start + len(ids)] = ids, rows
+            else:
+                value[slice(ids[0], ids[-1] + 1) if isinstance(ids, np.ndarray) and ids.size else ids] = rows
 
     with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
-        list(pool.map(load_file, range(len(index["export"]["files"]))))
+        list(pool.map(load_file, range(len(export["files"]) + len(starts))))
     return values
 
 
@@ -197,15 +234,19 @@ def _check_base(base: dict[str, Any], onto: Export | Location | None) -> None:
 
 
 def _rows_in(shipment: _core.Shipment, index: dict[str, Any], position: int) -> Iterator[Rows]:
-    export, is_delta = index["export"], "delta" in index
-    file = export["files"][index["delta"]["files"][position]["target"] if is_delta else position]
+    export, own = index["export"], index.get("delta", index["export"])
+    if is_list := position >= len(own["files"]):
+        slices = [own["lists"][position - len(own["files"])]["slice"]]
+    else:
+        slices = export["files"][own["files"][position].get("target", position)]["slices"]
+    has_ids = is_list or "delta" in index
     tensors = _tensors(shipment.read(position))
-    for part in file["slices"]:
+    for part in slices:
         name, variable = part["variable"], export["variables"][part["variable"]]
-        if (data := tensors.get(f"{name}.rows" if is_delta else name)) is None:
+        if (data := tensors.get(f"{name}.rows" if has_ids else name)) is None:
             continue
         rows, shape = _values(data, variable["dtype"]), variable["shape"]
-        listed = tensors.get(f"{name}.ids") if is_delta else None
+        listed = tensors.get(f"{name}.ids") if has_ids else None
         ids = (
             np.arange(part["rows"]["start"], part["rows"]["end"]) if listed is None else listed.view(np.int64)
         )

@@ -2,6 +2,7 @@
 
 import copy
 import random
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -20,10 +21,14 @@ EVENTS = ["grow", "reshard", "warm", "warm without state", "warm and larger", "f
 PLAIN_WEEKS = 24
 
 
-@pytest.fixture(scope="module", params=["memory", "disk"])
+@pytest.fixture(scope="module", params=["memory", "disk", "elastic"])
 def cluster(request, tmp_path_factory):
     disk = {"disk": tmp_path_factory.mktemp("rows"), "parameter_memory": "64MiB"}
-    with sw.local(3, 2, **(disk if request.param == "disk" else {})) as cluster:
+    reserved = 0 if request.param == "elastic" else sw.keyed._MOST_RESERVED_ROWS
+    with (
+        mock.patch.object(sw.keyed, "_MOST_RESERVED_ROWS", reserved),
+        sw.local(3, 2, **(disk if request.param == "disk" else {})) as cluster,
+    ):
         if request.param == "disk":
             # This takes all the memory that a task gives to whole shards, so even the tiniest goes to disk.
             ballast = sw.Graph().variable("ballast", (3 << 23,), shards=3)

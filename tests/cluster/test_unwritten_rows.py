@@ -1,5 +1,6 @@
 """A row that was never written takes no memory, in a large plain table or a table by key of any capacity."""
 
+import functools
 import shutil
 import signal
 from pathlib import Path
@@ -69,13 +70,45 @@ def test_billions_of_rows_are_trained_saved_restored_forked_and_resharded(tmp_pa
         assert Model(session, 2**31, 3, delay=delay).train(40, 60) == losses[40:]
 
 
+def test_its_exports_and_deltas_have_only_the_rows_that_were_written(tmp_path):
+    def files(folder):
+        return {it.name: it.read_bytes() for it in folder.iterdir()}
+
+    with local() as cluster, cluster.session("first") as session:
+        model, wanted = Model(session, 2**31), np.r_[keys(0), keys(25), 0, -5]
+        lookup, saved, expected = session.compile(model.table(wanted)), [], []
+        for first in (0, 20):
+            model.train(first, first + 20)
+            saved.append(session.save())
+            expected.append(lookup.run().value)
+        export = functools.partial(sw.serving.export, cluster.store, "first", weights_only=True)
+        wholes = [export(tmp_path / f"whole-{at}", saved[at]) for at in (0, 1)]
+        export(tmp_path / "served", saved[0])
+        for old, new in ((0, 1), (1, 0)):
+            delta = export(tmp_path / f"delta-{new}", saved[new], since=saved[old])
+            assert delta.rows < wholes[1].rows and wholes[1].bytes < 2 << 20
+            sw.serving.check(tmp_path / f"delta-{new}")
+            assert sw.serving.apply(tmp_path / "served", tmp_path / f"delta-{new}")
+            assert files(tmp_path / "served") == files(tmp_path / f"whole-{new}")
+            weights = sw.serving.load(tmp_path / "served")
+            slots = sw.nn.key_slots(weights["items/keys"], wanted)
+            assert (np.where(slots[:, None] >= 0, weights["items"][slots], 0) == expected[new]).all()
+
+    for path in (tmp_path / "served").glob("items-listed.*"):
+        path.write_bytes(path.read_bytes()[:-1] + b"\xff")
+    before = files(tmp_path / "served")
+    for use in (sw.serving.load, lambda base: sw.serving.apply(base, tmp_path / "delta-1")):
+        with pytest.raises(sw.CheckpointError, match="is not what was"):
+            use(tmp_path / "served")
+    assert files(tmp_path / "served") == before
+
+
 def test_it_is_a_warm_start_and_outlasts_its_cluster(tmp_path):
     losses = serial(40)
     with local(data=tmp_path) as cluster, cluster.session("first") as session:
         Model(session, 2**31).train(0, 20)
         session.save()
-    for log in tmp_path.glob("master*"):
-        shutil.rmtree(log, ignore_errors=True)
+    shutil.rmtree(tmp_path / "master-0")
     with local(data=tmp_path) as cluster:
         with cluster.session("second") as session:
             warm = Model(session, 2**31, init=sw.init.from_checkpoint("first", rest=0.5))

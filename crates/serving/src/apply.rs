@@ -12,7 +12,8 @@ use std::path::{Path, PathBuf};
 use safetensors::SafeTensors;
 
 use crate::checksum::Checksum;
-use crate::index::{self, Delta, Export, INDEX, Index, Replacement, Slice, hash};
+use crate::index::{self, Delta, Export, INDEX, Index, List, Replacement, Slice, hash};
+use crate::lists::Listed;
 use crate::lock::Lock;
 use crate::{Error, Progress, Result, Shipment};
 
@@ -75,6 +76,7 @@ pub fn apply(folder: &Path, delta: &str, progress: &Progress) -> Result<bool> {
     if !is_resumed {
         found.export.files.iter().try_for_each(|file| application.check_layout(file))?;
         progress.run(patches(), |position| application.check_patch(position))?;
+        progress.run(application.new_lists(), |list| application.list_after(list).map(drop))?;
         // Rule: a file is taken for this delta's own work only if it was made under this marker.
         let entries =
             fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>).map_err(at(folder))?;
@@ -89,6 +91,8 @@ pub fn apply(folder: &Path, delta: &str, progress: &Progress) -> Result<bool> {
         progress.run(new.files.iter().filter(|it| !folder.join(&it.name).exists()).collect(), |file| {
             application.make_file(file)
         })?;
+        let lacking = application.new_lists().into_iter().filter(|it| !folder.join(&it.name).exists());
+        progress.run(lacking.collect(), |list| application.make_list(list))?;
         sync_folder()?;
         progress.run(patches(), |position| application.write_patch(position))?;
         remove_files(folder, &found.export, new)?;
@@ -145,12 +149,8 @@ fn is_applied(
 
 /// Removes the files of one export that the other has no name for.
 fn remove_files(folder: &Path, export: &Export, other: &Export) -> Result<()> {
-    let staying: HashSet<_> = other.files.iter().map(|file| &file.name).collect();
-    export
-        .files
-        .iter()
-        .filter(|it| !staying.contains(&it.name))
-        .try_for_each(|it| remove(&folder.join(&it.name)))
+    let staying: HashSet<_> = other.file_names().collect();
+    export.file_names().filter(|it| !staying.contains(it)).try_for_each(|it| remove(&folder.join(it)))
 }
 
 fn remove(path: &Path) -> Result<()> {
@@ -269,6 +269,45 @@ impl<'a> Application<'a> {
             }
         }
         target.sync_all().and_then(|()| fs::rename(&draft, &path)).map_err(at(&path))
+    }
+
+    /// Those of the new export that the base lacks.
+    fn new_lists(&self) -> Vec<&'a List> {
+        let old: HashSet<_> = self.base.lists.iter().map(|it| &it.name).collect();
+        self.new.lists.iter().filter(|it| !old.contains(&it.name)).collect()
+    }
+
+    /// The bytes of one of them, once they have been checked.
+    fn list_after(&self, list: &List) -> Result<Vec<u8>> {
+        let variable = &self.new.variables[&list.slice.variable];
+        let change = self.delta.lists.iter().enumerate().find(|(_, it)| it.slice == list.slice);
+        let changes = change.map_or(Ok(Listed::default()), |(position, change)| {
+            let bytes = self.shipment.read(self.delta.files.len() + position)?;
+            Listed::decode(change, variable, &bytes).ok_or_else(|| self.contradiction())
+        })?;
+        let is_replaced = change.is_some_and(|(_, it)| it.replaces);
+        let base = self.base.lists.iter().find(|it| it.slice == list.slice && !is_replaced);
+        let before = base.map_or(Ok(Listed::default()), |base| {
+            let path = self.folder.join(&base.name);
+            Listed::decode(base, variable, &fs::read(&path).map_err(at(&path))?)
+                .ok_or_else(|| Error::Damaged(format!("{} is not what was exported", path.display())))
+        })?;
+        let after = before.under(&changes).encode(&list.slice, variable);
+        after.filter(|(made, _)| made.checksum == list.checksum).map(|(_, bytes)| bytes).ok_or_else(|| {
+            Error::Refused(format!(
+                "{} does not have the rows that the delta builds on: export the newer checkpoint in full",
+                self.folder.display()
+            ))
+        })
+    }
+
+    fn make_list(&self, list: &List) -> Result<()> {
+        let (bytes, draft) = (self.list_after(list)?, self.folder.join(format!("{}.draft", list.name)));
+        let write = |mut file: File| file.write_all(&bytes).and_then(|()| file.sync_all());
+        File::create(&draft)
+            .and_then(write)
+            .and_then(|()| fs::rename(&draft, self.folder.join(&list.name)))
+            .map_err(at(&draft))
     }
 
     fn write_patch(&self, position: usize) -> Result<()> {

@@ -12,8 +12,9 @@ use crate::checksum::Checksum;
 use crate::destination::Destination;
 use crate::file::{NOTES, header};
 use crate::index::{
-    self, Delta, ENDING, Export, Exported, File, Index, Patch, Replacement, Summary, Type, hash,
+    self, Delta, ENDING, Export, Exported, File, Index, List, Patch, Replacement, Summary, Type, hash,
 };
+use crate::lists::{self, Listed};
 use crate::rows::{Parts, Reader, Stack, Use};
 use crate::work::{Progress, runtime};
 use crate::{Error, Precision, Result, retired};
@@ -67,6 +68,7 @@ struct Writer<'a> {
     destination: &'a Destination<'a>,
     precision: Precision,
     progress: &'a Progress,
+    file_bytes: usize,
 }
 
 /// Writes an export or a delta. To repeat one that has been written does nothing.
@@ -90,9 +92,15 @@ pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
         return Ok(written.summary());
     }
     let reader = Reader::new(&store, &runtime);
-    let writer = Writer { reader, destination: &destination, precision: order.precision, progress };
+    let writer = Writer {
+        reader,
+        destination: &destination,
+        precision: order.precision,
+        progress,
+        file_bytes: order.file_bytes,
+    };
     let index = match &old {
-        Some(old) => writer.write_delta(old, &new).map(|delta| Index::of_delta(new.export.clone(), delta)),
+        Some(old) => writer.write_delta(old, &new),
         None => writer.write_whole(&new),
     };
     let checkpoints = [new.state].into_iter().chain(old.as_ref().map(|old| old.state));
@@ -110,7 +118,11 @@ impl<'a> Side<'a> {
             let variable = &saved.declaration.variable;
             (
                 variable.name.clone(),
-                Exported { dtype: order.precision.type_of(variable.dtype), shape: variable.shape.clone() },
+                Exported {
+                    dtype: order.precision.type_of(variable.dtype),
+                    shape: variable.shape.clone(),
+                    listed: variable.is_elastic,
+                },
             )
         };
         let variables: BTreeMap<_, _> = order.selection.of(state).into_iter().map(describe).collect();
@@ -130,6 +142,7 @@ impl<'a> Side<'a> {
             digest: state.digest(&metadata.folder).to_string(),
             files: index::lay_out(&variables, order.file_bytes),
             variables,
+            lists: Vec::new(),
         };
         Ok(Self { state, export })
     }
@@ -141,7 +154,7 @@ impl<'a> Side<'a> {
                 .state
                 .variable(name)
                 .filter(|it| it.declaration.variable.ty() == new.declaration.variable.ty());
-            let before = before.filter(|_| old.export.variables.contains_key(name));
+            let before = before.filter(|_| old.export.variables.get(name).is_some_and(|it| !it.listed));
             Comparison {
                 new: parts.stack(new, slice.rows.clone()),
                 old: before.map(|before| parts.stack(before, slice.rows.clone())),
@@ -158,7 +171,7 @@ fn saved<'a>(state: &'a SavedState, name: &str) -> &'a SavedVariable {
 }
 
 impl Writer<'_> {
-    fn write_whole(&self, Side { state, export }: &Side) -> Result<Index> {
+    fn write_whole(&self, side @ Side { state, export }: &Side) -> Result<Index> {
         let mut parts = Parts::default();
         let mut stacks_of = |file: &File| {
             Vec::from_iter(
@@ -178,10 +191,11 @@ impl Writer<'_> {
             Ok((File { name: self.destination.write(&file.name, bytes)?, ..file.clone() }, checksums))
         };
         let (files, checksums) = self.progress.run(jobs, write)?.into_iter().unzip();
-        Ok(Index::of_export(Export { files, ..export.clone() }, checksums))
+        let (lists, _) = self.write_lists(None, side)?;
+        Ok(Index::of_export(Export { files, lists, ..export.clone() }, checksums))
     }
 
-    fn write_delta(&self, old: &Side, new: &Side) -> Result<Delta> {
+    fn write_delta<'s>(&self, old: &Side<'s>, new: &Side<'s>) -> Result<Index> {
         let mut parts = Parts::default();
         let jobs =
             new.export.files.iter().map(|file| new.compare(old, file, &mut parts)).enumerate().collect();
@@ -189,7 +203,51 @@ impl Writer<'_> {
         let write = |(target, comparisons)| self.write_patch(&old.export, &new.export, target, comparisons);
         let files = self.progress.run(jobs, write)?.into_iter().flatten().collect();
         let dropped = old.export.variables.keys().filter(|name| !new.export.variables.contains_key(*name));
-        Ok(Delta { dropped: dropped.cloned().collect(), base: old.export.clone(), files })
+        let (lists, changes) = self.write_lists(Some(old), new)?;
+        let delta =
+            Delta { dropped: dropped.cloned().collect(), base: old.export.clone(), files, lists: changes };
+        Ok(Index::of_delta(Export { lists, ..new.export.clone() }, delta))
+    }
+
+    /// Gives the lists of the new export, and those of the delta to it. It writes the latter if there is an old one, and else the former.
+    fn write_lists<'s>(&self, old: Option<&Side<'s>>, new: &Side<'s>) -> Result<(Vec<List>, Vec<List>)> {
+        let (mut parts, mut jobs) = (Parts::default(), Vec::new());
+        for (name, variable) in new.export.variables.iter().filter(|(_, it)| it.listed) {
+            let old = old.filter(|old| old.export.variables.get(name) == Some(variable));
+            for rows in lists::spans(variable, self.file_bytes) {
+                let mut stack = |side: &Side<'s>| parts.stack(saved(side.state, name), rows.clone());
+                jobs.push((variable, old.map(&mut stack), stack(new)));
+            }
+        }
+        drop(parts);
+        let store = |(list, bytes): (List, Vec<u8>)| -> Result<List> {
+            Ok(List { name: self.destination.write(&list.name, bytes)?, ..list })
+        };
+        let write = |(variable, before, after): (&Exported, Option<Stack>, Stack)| {
+            let slice = index::Slice { variable: after.variable.name.clone(), rows: after.rows.clone() };
+            let rows = self.listed(&after)?;
+            let Some((list, bytes)) = rows.encode(&slice, variable) else { return Ok((None, None)) };
+            if old.is_none() {
+                return Ok((Some(store((list, bytes))?), None));
+            }
+            let changes =
+                before.map(|it| self.listed(&it)).transpose()?.and_then(|it| rows.changes_from(&it));
+            let patch = match changes {
+                Some(changes) => changes.encode(&slice, variable),
+                None => Some((List { replaces: true, ..list.clone() }, bytes)),
+            };
+            Ok((Some(list), patch.map(store).transpose()?))
+        };
+        let written = if jobs.is_empty() { Vec::new() } else { self.progress.run(jobs, write)? };
+        let (lists, changes): (Vec<_>, Vec<_>) = written.into_iter().unzip();
+        Ok((lists.into_iter().flatten().collect(), changes.into_iter().flatten().collect()))
+    }
+
+    fn listed(&self, stack: &Stack) -> Result<Listed> {
+        let (ids, mut values) = (self.reader.written(stack)?, Vec::new());
+        self.reader.gather(stack, &ids, Use::Shipping, &mut values)?;
+        self.round(stack, &mut values, 0)?;
+        Ok(Listed { ids, values })
     }
 
     /// Writes the changes to one file of the new export, if there are any.

@@ -17,11 +17,13 @@ pub(crate) const INDEX: &str = "index.json";
 /// How every other file's name ends.
 pub(crate) const ENDING: &str = ".safetensors";
 /// The version of the format of exports. Version 1 has only the first half of each digest, and no file named by its contents.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+/// An export with no listed variable is written in this version, which more readers know.
+const VERSION_WITHOUT_LISTS: u32 = 2;
 /// How many hexadecimal digits a hash has in an export's index.
 const HASH_DIGITS: usize = 16;
 /// A row counts as at least so many bytes towards a file's size, since a delta takes memory for each row's id.
-const LEAST_ROW_BYTES: usize = 16;
+pub(crate) const LEAST_ROW_BYTES: usize = 16;
 /// A variable that takes no more than a file's size divided by this shares a file with others.
 const SHARING_DIVISOR: usize = 16;
 
@@ -52,6 +54,9 @@ pub(crate) struct Export {
     pub digest: String,
     pub variables: BTreeMap<String, Exported>,
     pub files: Vec<File>,
+    /// The files of its listed variables, which are read after the others. Since version 3.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<List>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +64,9 @@ pub(crate) struct Export {
 pub(crate) struct Exported {
     pub dtype: Type,
     pub shape: Vec<usize>,
+    /// Whether only the rows that have been written are exported, in lists. Since version 3.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub listed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +106,9 @@ pub(crate) struct Delta {
     /// The base's variables that the new export lacks.
     pub dropped: Vec<String>,
     pub files: Vec<Patch>,
+    /// The changes to lists, which are read after the other files. Since version 3.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<List>,
 }
 
 /// A file of a delta, with the changes to one file of the new export. A slice's are `NAME.ids` and `NAME.rows`. With no ids, those
@@ -113,6 +124,20 @@ pub(crate) struct Patch {
     pub checksum: String,
     /// What it does to each slice that it changes, by the variable's name.
     pub replacements: BTreeMap<String, Replacement>,
+}
+
+/// A file of an export, or of a delta, with listed rows. None is empty.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct List {
+    pub name: String,
+    pub slice: Slice,
+    pub rows: u64,
+    pub bytes: u64,
+    pub checksum: String,
+    /// In a delta, whether it has all the slice's rows. Otherwise it has those that are new or have changed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replaces: bool,
 }
 
 /// The checksums of the rows that a delta has for one slice.
@@ -183,7 +208,7 @@ impl Exported {
 /// Divides variables among files of at most about `file_bytes`. A large one has files of its own, whatever the others are.
 pub(crate) fn lay_out(variables: &BTreeMap<String, Exported>, file_bytes: usize) -> Vec<File> {
     let (mut files, mut shared, mut shared_bytes) = (Vec::new(), Vec::new(), 0);
-    for (name, variable) in variables {
+    for (name, variable) in variables.iter().filter(|(_, it)| !it.listed) {
         let (rows, row_bytes) = (variable.rows(), variable.row_bytes().max(LEAST_ROW_BYTES));
         let slice = |rows| Slice { variable: name.clone(), rows };
         if rows * row_bytes > file_bytes / SHARING_DIVISOR {
@@ -212,9 +237,14 @@ fn file(label: &str, mut slices: Vec<Slice>, variables: &BTreeMap<String, Export
     slices.sort_by_key(|slice| std::cmp::Reverse(variables[&slice.variable].dtype.size()));
     let layout: Vec<_> = slices.iter().map(|slice| (slice, &variables[&slice.variable])).collect();
     let layout = hash(&serde_json::to_vec(&layout).expect("it is plain data"));
+    File { name: name_of(label, &layout), slices }
+}
+
+/// That of a file with this hash.
+pub(crate) fn name_of(label: &str, hash: &str) -> String {
     let label: String =
         label.chars().map(|it| if it.is_ascii_alphanumeric() || it == '-' { it } else { '_' }).collect();
-    File { name: format!("{label}.{layout}{ENDING}"), slices }
+    format!("{label}.{hash}{ENDING}")
 }
 
 /// Another name for a file, which no export gives to other contents.
@@ -259,6 +289,19 @@ impl Export {
         }
     }
 
+    /// The names of all its files.
+    pub fn file_names(&self) -> impl Iterator<Item = &String> {
+        self.files.iter().map(|file| &file.name).chain(self.lists.iter().map(|list| &list.name))
+    }
+
+    fn has_listed(&self) -> bool {
+        self.variables.values().any(|it| it.listed)
+    }
+
+    fn could_have(&self, list: &List) -> bool {
+        is_own_name(&list.name) && self.variables.get(&list.slice.variable).is_some_and(|it| it.listed)
+    }
+
     /// Whether nothing in it could lead outside its folder or its variables.
     fn is_consistent(&self) -> bool {
         let has_size = |it: &Exported| {
@@ -270,6 +313,7 @@ impl Export {
             self.variables.get(variable).is_some_and(|it| rows.start <= rows.end && rows.end <= it.rows())
         };
         self.variables.values().all(has_size)
+            && self.lists.iter().all(|it| self.could_have(it))
             && self.files.iter().all(|it| is_own_name(&it.name) && it.slices.iter().all(fits))
     }
 }
@@ -281,7 +325,8 @@ impl Index {
 
     /// That of the export which this delta leads to, in the delta's own version of the format.
     pub(crate) fn applied(&self, checksums: Vec<Vec<Checksum>>) -> Self {
-        Self { stepwise_export: self.stepwise_export, ..Self::of_export(self.export.clone(), checksums) }
+        let index = Self::of_export(self.export.clone(), checksums);
+        Self { stepwise_export: self.stepwise_export.min(index.stepwise_export), ..index }
     }
 
     pub(crate) fn of_delta(export: Export, delta: Delta) -> Self {
@@ -289,8 +334,9 @@ impl Index {
     }
 
     fn new(export: Export, delta: Option<Delta>, checksums: Vec<Vec<Checksum>>) -> Self {
-        let index =
-            Self { stepwise_export: VERSION, export, delta, checksums, index_checksum: String::new() };
+        let has_listed = export.has_listed() || delta.as_ref().is_some_and(|it| it.base.has_listed());
+        let stepwise_export = if has_listed { VERSION } else { VERSION_WITHOUT_LISTS };
+        let index = Self { stepwise_export, export, delta, checksums, index_checksum: String::new() };
         Self { index_checksum: index.own_checksum(), ..index }
     }
 
@@ -301,7 +347,13 @@ impl Index {
     /// The names of its other files, in order.
     pub(crate) fn file_names(&self) -> impl Iterator<Item = &String> {
         let patches = self.delta.iter().flat_map(|delta| &delta.files).map(|patch| &patch.name);
-        patches.chain(self.export.files.iter().filter(|_| self.delta.is_none()).map(|file| &file.name))
+        let files = self.export.files.iter().filter(|_| self.delta.is_none()).map(|file| &file.name);
+        patches.chain(files).chain(self.lists().iter().map(|list| &list.name))
+    }
+
+    /// The last of those files.
+    pub(crate) fn lists(&self) -> &[List] {
+        self.delta.as_ref().map_or(&self.export.lists, |delta| &delta.lists)
     }
 
     /// The contents of its file.
@@ -326,6 +378,7 @@ impl Index {
         let index: Self = serde_json::from_slice(bytes).map_err(|it| damaged(it.to_string()))?;
         let is_sound = |delta: &Delta| {
             delta.base.is_consistent()
+                && delta.lists.iter().all(|it| index.export.could_have(it))
                 && delta.files.iter().all(|it| is_own_name(&it.name) && it.target < index.export.files.len())
         };
         let has_checksums =
@@ -343,10 +396,11 @@ impl Index {
     pub fn summary(&self) -> Summary {
         let Export { workspace, checkpoint, step, files, .. } = &self.export;
         let rows = |file: &File| file.slices.iter().map(|slice| slice.rows.len() as u64).sum();
-        let sizes: Vec<(u64, u64)> = match &self.delta {
+        let mut sizes: Vec<(u64, u64)> = match &self.delta {
             Some(delta) => delta.files.iter().map(|patch| (patch.rows, patch.bytes)).collect(),
             None => files.iter().map(|file| (rows(file), self.export.place(file).bytes)).collect(),
         };
+        sizes.extend(self.lists().iter().map(|list| (list.rows, list.bytes)));
         Summary {
             workspace: workspace.clone(),
             checkpoint: checkpoint.clone(),

@@ -10,6 +10,7 @@ mod direct_file;
 mod export;
 mod file;
 mod index;
+mod lists;
 mod lock;
 mod one_file;
 mod precision;

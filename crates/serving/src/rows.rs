@@ -139,13 +139,22 @@ impl<'a> Reader<'a> {
         let is_own =
             |it: &&Arc<Shared>| old_paths.contains(&it.part.path) != new_paths.contains(&it.part.path);
         let unshared: Vec<_> = old.parts.iter().chain(&new.parts).filter(is_own).cloned().collect();
-        if unshared.is_empty() {
+        self.ids_in(new, &unshared)
+    }
+
+    /// The ids of the rows that a stack's parts have. They ascend.
+    pub fn written(&self, stack: &Stack) -> Result<Vec<i64>> {
+        self.ids_in(stack, &stack.parts)
+    }
+
+    fn ids_in(&self, stack: &Stack, parts: &[Arc<Shared>]) -> Result<Vec<i64>> {
+        if parts.is_empty() {
             return Ok(Vec::new());
         }
-        let (first, mut marks) = (new.rows.start, vec![0u64; new.rows.len().div_ceil(64)]);
+        let (first, mut marks) = (stack.rows.start, vec![0u64; stack.rows.len().div_ceil(64)]);
         let mut mark = |row: usize| marks[(row - first) / 64] |= 1 << ((row - first) % 64);
-        for Piece { rows, .. } in self.pieces(new, &unshared)? {
-            let held = positions(rows, &new.rows);
+        for Piece { rows, .. } in self.pieces(stack, parts)? {
+            let held = positions(rows, &stack.rows);
             match rows {
                 Rows::Range(rows) => held.for_each(|at| mark(rows.start + at)),
                 Rows::Listed(ids) => ids.values::<i64>()[held].iter().for_each(|&id| mark(id as usize)),

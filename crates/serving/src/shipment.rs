@@ -40,13 +40,12 @@ impl Shipment {
     /// The file at this position in its list, once every byte of it has been checked.
     pub fn read(&self, position: usize) -> Result<Vec<u8>> {
         let Index { export, delta, checksums, .. } = &self.index;
-        let name = match delta {
-            Some(delta) => &delta.files[position].name,
-            None => &export.files[position].name,
-        };
+        let name = self.index.file_names().nth(position).expect("it has so many files");
+        let list = self.index.lists().iter().find(|list| list.name == *name);
         let damaged = |why| Error::Damaged(format!("{}/{name} {why}", self.location()));
         let bytes = self.runtime.block_on(self.store.get(name))?.ok_or_else(|| damaged("is missing"))?;
         let is_sound = match delta {
+            _ if let Some(list) = list => hash(&bytes) == list.checksum,
             Some(delta) => hash(&bytes) == delta.files[position].checksum,
             None => {
                 let (file, places) = (&export.files[position], export.place(&export.files[position]));
