@@ -145,11 +145,8 @@ class Upkeep(Implied):
         trained = [_joined(it.slots) for it in lookups] if is_dense else list(dict.fromkeys(sparse))
         ones = (keys == keys).astype("int32")
         absent, times, homes = emit_all(encode({"AbsentKeys": table.keys._index}), [keys, ones])
-        used = none = table.graph.constant(np.zeros((0, 0), "int32"))
-        if table.evict_idle is not None:
-            rivals = homes[:, None] * WAYS + np.arange(WAYS)
-            used = table._used[rivals]
-            used = sw.where(_is_among(rivals, [self._idle(ids, now) for ids in trained]), now, used)
+        none, held = table.graph.constant(np.zeros((0, 0), "int32")), table.keys[homes]
+        used = none if table.evict_idle is None else self._stamps(absent, homes, held, trained, now)
         sightings = none if table.admit_after == 1 else table._sightings[homes]
         rule = spec(
             "admit_keys",
@@ -159,7 +156,7 @@ class Upkeep(Implied):
             halve_every=table.halve_every,
         )
         changed, keys, sightings, taken, reused, evicted, refused = emit_all(
-            rule, [absent, times, homes, table.keys[homes], used, sightings, table._step]
+            rule, [absent, times, homes, held, used, sightings, table._step]
         )
         counts = [sw.size(it, 0) for it in (taken, evicted, refused, reused)]
         gained = sw.stack([counts[0], counts[-1]])
@@ -174,6 +171,19 @@ class Upkeep(Implied):
             table._taken.add(gained),
             *(it.scatter_assign(taken, table._fresh_rows(it, counts[0])) for it in (table.weight, *state)),
         ], gained
+
+    def _stamps(
+        self, absent: Tensor, homes: Tensor, held: Tensor, trained: list[Tensor], now: Tensor
+    ) -> Tensor:
+        """When each row of these buckets was last trained, wherever a key may have to go. The rest are now."""
+        table, count = self.table, sw.size(homes, 0)
+        # The keys come in order of bucket.
+        _, buckets = sw.unique(sw.hash(absent) % len(table.keys), return_inverse=True)
+        wanting = sw.segment_sum(sw.ones_like(buckets), buckets, count)
+        crowded = sw.flatnonzero(wanting > (held == NO_KEY).astype(wanting.dtype).sum(axis=1))
+        rivals = homes[crowded][:, None] * WAYS + np.arange(WAYS)
+        is_trained = _is_among(rivals, [self._idle(ids, now) for ids in trained])
+        return now - sw.segment_sum(sw.where(is_trained, 0, now - table._used[rivals]), crowded, count)
 
     def _idle(self, slots: Tensor, now: Tensor) -> Tensor:
         """Those of these slots whose keys could be evicted. Stamps wrap around, as in the kernel."""
