@@ -89,3 +89,33 @@ int unlink(const char *path) {
     return real(path);
 }
 #endif
+
+#ifdef FAULTY_DISK
+/* A process's disk for rows has the fault that the file $DISK_FAULTS/PID names, for as long as that exists. */
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+
+static char disk_fault(void) {
+    char path[512], fault = 0;
+    snprintf(path, sizeof path, "%s/%d", getenv("DISK_FAULTS"), getpid());
+    int file = open(path, O_RDONLY);
+    if (file >= 0 && (read(file, &fault, 1), close(file))) fault = 0;
+    return fault;
+}
+
+long odd_syscall(long number, long a, long b, long c, long d, long e, long f) __asm__("syscall");
+long odd_syscall(long number, long a, long b, long c, long d, long e, long f) {
+    static long (*real)(long, ...);
+    if (!real) real = dlsym(RTLD_NEXT, "syscall");
+    char fault = number == SYS_io_submit || number == SYS_io_getevents ? disk_fault() : 0;
+    while (fault == 's' && disk_fault() == 's') usleep(10000); /* stalled */
+    if (number == SYS_io_submit && fault == 'b') return errno = EIO, -1; /* broken */
+    if (number == SYS_io_submit && fault == 'f') { /* full */
+        if ((*(struct iocb **)c)->aio_lio_opcode == IOCB_CMD_PWRITE) return errno = ENOSPC, -1;
+        b = 1;
+    }
+    for (long at = 0; number == SYS_io_submit && fault == 'c' && at < b; at++) /* corrupt: each transfer goes astray */
+        ((struct iocb **)c)[at]->aio_offset ^= 4096;
+    return real(number, a, b, c, d, e, f);
+}
+#endif

@@ -1,7 +1,7 @@
 """On nearly full tasks, a step that has run goes on running through saves, reads, drains and repairs.
 
 Each seed draws a model, makes its table as large as will run, and then trains while those go on.
-With a disk, the table takes three times the tasks' memory.
+With a disk, the table takes three times the tasks' memory, and one task's disk fails.
 The result is held to a serial run. `STEPWISE_TIGHT_SEEDS` runs more seeds.
 """
 
@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import signals
+from faulty_disks import faulty_disks
 from waiting import eventually
 
 import stepwise as sw
@@ -62,17 +63,17 @@ def largest_that_runs(cluster, model, has_disk):
     pytest.skip("its layers alone are too large, with their state and pending gradients")
 
 
-def disturb(cluster, workspace, draw):
+def disturb(cluster, workspace, draw, spoil):
     first, *others = draw.sample([node.machine for node in cluster.nodes("parameter")], MACHINES)
 
     def drain():
         cluster.drain(machine := draw.choice(others), wait=2)
         cluster.drain(machine, undo=True)
 
-    def repair():
-        def is_whole():
-            return all(it for variable in session.variables() for it in variable.standbys)
+    def is_whole():
+        return all(it for variable in session.variables() for it in variable.standbys)
 
+    def repair():
         pid = next(it.pid for it in cluster.nodes("agent") if it.name == first)
         # Had it the only copy of a shard, the workspace would go back to a checkpoint.
         # A machine that stalls for half a second is no standby until it has caught up.
@@ -80,9 +81,20 @@ def disturb(cluster, workspace, draw):
         signals.send(pid, signal.SIGKILL)
         time.sleep(4)
 
+    def fail_a_disk():
+        eventually(is_whole)
+        pid = next(it.pid for it in cluster.nodes("parameter") if it.machine == first)
+        with spoil(pid, draw.choice(["broken", "stalled", "corrupt"])):
+            time.sleep(5)
+        # It may have misplaced a write, and not have found that out yet.
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+        eventually(lambda: pid not in [it.pid for it in cluster.nodes("parameter")])
+
     with cluster.session(workspace) as session:
         calm = [lambda: session.save(progress=False), lambda: session.read("table")] * 2
-        for action in [*draw.sample([*calm, drain], 5), repair, *draw.sample(calm, 3)]:
+        failures = [fail_a_disk, repair] if spoil else [repair]
+        for action in [*draw.sample([*calm, drain], 5), *failures, *draw.sample(calm, 3)]:
             action()
 
 
@@ -93,10 +105,14 @@ def disturb(cluster, workspace, draw):
 def test_a_step_that_has_run_goes_on_running(seed, has_disk, tmp_path):
     model, memory = Model(seed), {"parameter_memory": f"{TASK_MIB}MiB", "compute_memory": "128MiB"}
     memory |= {"disk": tmp_path} if has_disk else {}
-    with sw.local(MACHINES, 1, machines=MACHINES + 1, **memory) as cluster, ThreadPoolExecutor(1) as pool:
+    with (
+        faulty_disks(tmp_path) if has_disk else contextlib.nullcontext() as spoil,
+        sw.local(MACHINES, 1, machines=MACHINES + 1, **memory) as cluster,
+        ThreadPoolExecutor(1) as pool,
+    ):
         step, share, losses = largest_that_runs(cluster, model, has_disk)
         print(vars(model), share)
-        disturbing = pool.submit(disturb, cluster, step.session.workspace, random.Random(seed))
+        disturbing = pool.submit(disturb, cluster, step.session.workspace, random.Random(seed), spoil)
         while not disturbing.done():
             futures = [step.submit(model.feeds(len(losses) + index)) for index in range(4)]
             losses += [future.result().value for future in futures]

@@ -3,11 +3,13 @@
 import os
 import re
 import signal
+import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 import signals
+from faulty_disks import faulty_disks
 from waiting import eventually
 
 import stepwise as sw
@@ -136,6 +138,62 @@ def test_a_spoilt_disk_costs_the_steps_since_the_save_and_gives_no_wrong_row(tmp
         session.acknowledge(lost.value)
         assert model.train(150, 350) == losses[150:] and model.state() == state
         assert any("(--disk) has lost some" in it.read_text() for it in cluster.data.rglob("*.log"))
+
+
+@pytest.mark.parametrize("fault", ["broken", "corrupt"])
+def test_a_disk_that_fails_is_an_error_in_time_and_costs_only_the_steps_since_the_save(tmp_path, fault):
+    losses, state = serial(350)
+    with faulty_disks(tmp_path) as spoil, local(tmp_path / "rows") as cluster, cluster.session() as session:
+        model = Model(session)
+        model.train(0, 150)
+        session.save()
+        model.train(150, 160)
+        with spoil(cluster.nodes("parameter")[0].pid, fault), pytest.raises(sw.StepsLost) as lost:
+            for index in range(160, 350):
+                began = time.monotonic()
+                assert model.train(index, index + 1) == [losses[index]]
+        assert time.monotonic() - began < 30
+        session.acknowledge(lost.value)
+        assert model.train(150, 350) == losses[150:] and model.state() == state
+
+
+def test_a_disk_that_stalls_is_an_error_in_time_and_no_row_is_wrong_afterwards(tmp_path):
+    losses, state = serial(350)
+    with faulty_disks(tmp_path) as spoil, local(tmp_path / "rows") as cluster, cluster.session() as session:
+        model = Model(session)
+        model.train(0, 150)
+        saved = session.save()
+        with (
+            spoil(cluster.nodes("parameter")[0].pid, "stalled"),
+            pytest.raises(sw.Unavailable, match="table"),
+        ):
+            for index in range(150, 350):
+                began = time.monotonic()
+                assert model.train(index, index + 1) == [losses[index]]
+        assert time.monotonic() - began < 30
+        eventually(lambda: all(it["up"] for each in session.status()["machines"] for it in each["tasks"]))
+        try:
+            found = model.train(index, 350)
+        except sw.StepsLost as lost:
+            assert lost.restored_step == saved.step
+            session.acknowledge(lost)
+            index, found = 150, model.train(150, 350)
+        assert found == losses[index:] and model.state() == state
+
+
+def test_a_full_disk_fails_steps_with_the_cause_and_loses_none(tmp_path):
+    losses, state = serial(350)
+    with faulty_disks(tmp_path) as spoil, local(tmp_path / "rows") as cluster, cluster.session() as session:
+        model = Model(session)
+        model.train(0, 150)
+        with spoil(cluster.nodes("parameter")[0].pid, "full"):
+            with pytest.raises(sw.StepFailed, match="No space left"):
+                for index in range(150, 350):
+                    assert model.train(index, index + 1) == [losses[index]]
+            saved = session.save()
+        assert model.train(index, 350) == losses[index:] and model.state() == state
+        session.restore(saved)
+        assert model.train(index, 350) == losses[index:]
 
 
 def test_rows_that_are_never_written_take_no_memory_or_disk(cluster):

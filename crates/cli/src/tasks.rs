@@ -56,6 +56,7 @@ impl Offers {
             name: format!("{prefix}{word}-{number}"),
             kind,
             speed: speeds[number % speeds.len()],
+            disk_bytes: 0,
             memory_bytes: memory[number % memory.len()].as_u64(),
         };
         numbers.map(spec).collect()

@@ -133,7 +133,7 @@ impl Children {
     pub(super) fn start(&mut self, index: u16) -> io::Result<Incarnation> {
         let region =
             *self.free_regions.last().ok_or_else(|| io::Error::other("shared memory is all on loan"))?;
-        let TaskSpec { ref name, kind, speed, memory_bytes } = self.specs[usize::from(index)];
+        let TaskSpec { ref name, kind, speed, memory_bytes, .. } = self.specs[usize::from(index)];
         let (segment, channel) = (self.pool.segment(), Channel::to_task(self.pool.clone(), region)?);
         let setup = Setup {
             layout: segment.layout(),

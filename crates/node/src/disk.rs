@@ -7,12 +7,15 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustc_hash::FxHashMap;
 use rustix::fs::{FallocateFlags, Mode, OFlags};
+use stepwise_fabric::local::RegionPool;
 use stepwise_graph::TaskKind;
 use stepwise_program::TaskSpec;
 use stepwise_shard::{Disk, File, Request};
@@ -30,6 +33,12 @@ const BYTES_A_ROW_BYTE: u64 = 2;
 /// A task has on disk at most this many times its memory, since each row there leaves an entry in an index.
 const MOST_DISK_A_MEMORY: u64 = 16;
 
+/// How often a busy task with a disk asks the kernel how much memory it has.
+const MEASURE_EVERY: Duration = Duration::from_millis(10);
+
+/// It spends at most one part in this many of its time on giving back the allocator's free pages.
+const PARTS_FOR_PURGES: u32 = 50;
+
 /// The tasks as the leader is to see them: each parameter task has room for its share of what is free in `folder`, too.
 pub(super) fn with_room_on(folder: &Path, mut tasks: Vec<TaskSpec>) -> io::Result<Vec<TaskSpec>> {
     fs::create_dir_all(folder)?;
@@ -38,10 +47,52 @@ pub(super) fn with_room_on(folder: &Path, mut tasks: Vec<TaskSpec>) -> io::Resul
     let holders = Vec::from_iter(tasks.iter_mut().filter(|task| task.kind == TaskKind::Parameter));
     let share = space.f_bavail * space.f_frsize / BYTES_A_ROW_BYTE / holders.len().max(1) as u64;
     for task in holders {
-        task.memory_bytes =
-            share.clamp(task.memory_bytes, task.memory_bytes.saturating_mul(MOST_DISK_A_MEMORY));
+        let room = share.clamp(task.memory_bytes, task.memory_bytes.saturating_mul(MOST_DISK_A_MEMORY));
+        (task.disk_bytes, task.memory_bytes) = (room - task.memory_bytes, room);
     }
     Ok(tasks)
+}
+
+/// Measures a task's own memory as the kernel counts it, so that the rows that it caches can give way to all else.
+pub(super) struct Gauge {
+    statm: fs::File,
+    pool: RegionPool,
+    due: Instant,
+    purge_due: Instant,
+}
+
+impl Gauge {
+    pub(super) fn new(pool: RegionPool) -> io::Result<Self> {
+        Ok(Self {
+            statm: fs::File::open("/proc/self/statm")?,
+            pool,
+            due: Instant::now(),
+            purge_due: Instant::now(),
+        })
+    }
+
+    /// What it has, if a measurement is due. If that is over `crowded_bytes`, the allocator is first asked to give back its free pages.
+    pub(super) fn measure(&mut self, crowded_bytes: impl FnOnce() -> usize, purge: fn()) -> Option<usize> {
+        let now = Some(Instant::now()).filter(|&now| now >= self.due)?;
+        self.due = now + MEASURE_EVERY;
+        let bytes = self.read()?;
+        if bytes <= crowded_bytes() || now < self.purge_due {
+            return Some(bytes);
+        }
+        purge();
+        self.purge_due = now + now.elapsed() * PARTS_FOR_PURGES;
+        self.read()
+    }
+
+    /// Its anonymous pages and its own region.
+    fn read(&self) -> Option<usize> {
+        let mut text = [0; 160];
+        let length = self.statm.read_at(&mut text, 0).ok()?;
+        let mut pages =
+            str::from_utf8(&text[..length]).ok()?.split(' ').skip(1).flat_map(str::parse::<usize>);
+        let (resident, shared) = (pages.next()?, pages.next()?);
+        Some(resident.saturating_sub(shared) * rustix::param::page_size() + self.pool.resident_bytes())
+    }
 }
 
 pub(super) struct DirectDisk {

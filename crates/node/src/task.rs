@@ -15,7 +15,7 @@ use stepwise_worker::{FromTask, Paging, Task, TaskOutput, ToTask};
 
 use super::affinity::WakeCore;
 use super::data::DataReader;
-use super::disk::DirectDisk;
+use super::disk::{DirectDisk, Gauge};
 use super::halts::HaltWatch;
 use super::home_core::HomeCore;
 use super::lending::Helpers;
@@ -154,6 +154,8 @@ struct TaskProcess {
     purge: fn(),
     /// What shards have freed since that was last called.
     unpurged_bytes: usize,
+    /// If it has a disk for rows.
+    gauge: Option<Gauge>,
 }
 
 impl TaskProcess {
@@ -186,6 +188,7 @@ impl TaskProcess {
         let disk = setup.disk.clone().map(DirectDisk::open).transpose()?;
         let paging = disk.map(|disk| Paging::new(Arc::new(disk), memory_bytes));
         Ok(Self {
+            gauge: paging.as_ref().map(|_| Gauge::new(pool.clone())).transpose()?,
             task: Task::default()
                 .with_clock(super::clock)
                 .with_disk(paging)
@@ -242,6 +245,11 @@ impl TaskProcess {
 
     /// The allocator looks for pages to give back only while it is being used, and steps take their memory from elsewhere.
     fn give_back_memory(&mut self) {
+        if let Some(bytes) =
+            self.gauge.as_mut().and_then(|it| it.measure(|| self.task.crowded_bytes(), self.purge))
+        {
+            self.task.note_resident(bytes);
+        }
         self.unpurged_bytes += self.task.take_released_bytes();
         if self.unpurged_bytes >= LEAST_PURGED_BYTES && !self.task.is_ready() {
             self.unpurged_bytes = 0;

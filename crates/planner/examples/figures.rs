@@ -110,7 +110,13 @@ fn cluster(kinds: &[(usize, usize, usize)]) -> Cluster {
     });
     let task = |machine: u32, index, kind| Task {
         id: TaskId { machine: MachineId(machine), index },
-        spec: TaskSpec { name: format!("{machine}-{index}"), kind, speed: 1.0, memory_bytes: 3444 << 20 },
+        spec: TaskSpec {
+            name: format!("{machine}-{index}"),
+            kind,
+            speed: 1.0,
+            disk_bytes: 0,
+            memory_bytes: 3444 << 20,
+        },
         used_bytes: 0,
         load: 0.0,
         spare: false,

@@ -46,4 +46,22 @@ pub struct TaskSpec {
     pub speed: f64,
     /// The most that its shards and a step's tensors may take.
     pub memory_bytes: u64,
+    /// How much of that is on its disk, and so is only for shards.
+    #[serde(default)]
+    pub disk_bytes: u64,
+}
+
+impl TaskSpec {
+    /// Shards that are elastic or on disk grow until a task's shards take this many hundredths of its memory.
+    pub const SHARDS_PERCENT: u64 = 75;
+
+    /// What steps have of so many bytes that its shards leave.
+    pub fn room_for_steps(&self, free_bytes: u64) -> u64 {
+        match self.disk_bytes {
+            0 => free_bytes,
+            disk => {
+                (self.memory_bytes.saturating_sub(disk) / 100 * (100 - Self::SHARDS_PERCENT)).min(free_bytes)
+            }
+        }
+    }
 }

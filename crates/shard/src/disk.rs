@@ -2,9 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
-
-use crate::layer::Cache;
+use std::sync::{Arc, OnceLock};
 
 /// Makes files that have no name, and go when they are dropped. Nothing on it need outlive the process.
 pub trait Disk: Send + Sync {
@@ -30,51 +28,20 @@ pub trait Request: Send {
     fn wait(self: Box<Self>) -> io::Result<Vec<u8>>;
 }
 
-/// A disk, as one task's shards share it.
+/// A disk, and whether it has lost anything.
 ///
 /// Rule: the disk is a cache, and never a second truth. If it fails to give a row back, the task must say nothing more, and end.
 /// Its shards then come from their other copies or the checkpoint, as after any crash.
 #[derive(Clone)]
-pub struct Volume {
+pub(crate) struct Device {
     pub(crate) disk: Arc<dyn Disk>,
     loss: Arc<OnceLock<String>>,
-    caches: Arc<Mutex<Vec<Weak<Mutex<Cache>>>>>,
 }
 
-/// Only one thread uses a volume and its caches.
-pub(crate) fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
-    shared.lock().expect("a panic has left the rows on disk half changed")
-}
-
-impl Volume {
+impl Device {
     /// One that has lost nothing.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, loss: Arc::default(), caches: Arc::default() }
-    }
-
-    pub(crate) fn caches(&self) -> Vec<Arc<Mutex<Cache>>> {
-        let mut caches = lock(&self.caches);
-        caches.retain(|it| it.strong_count() > 0);
-        caches.iter().filter_map(Weak::upgrade).collect()
-    }
-
-    pub(crate) fn add(&self, cache: Cache) -> Arc<Mutex<Cache>> {
-        let cache = Arc::new(Mutex::new(cache));
-        lock(&self.caches).push(Arc::downgrade(&cache));
-        cache
-    }
-
-    /// Divides this much memory among its shards. Beyond what each needs, that goes by how much each stores, with some room to grow.
-    pub fn keep_within(&self, bytes: usize) {
-        let caches = self.caches();
-        let wanted = Vec::from_iter(caches.iter().map(|it| lock(it).wanted_bytes()));
-        let room = bytes.saturating_sub(wanted.iter().map(|(_, least)| least).sum());
-        let stored: usize = wanted.iter().map(|(all, _)| all).sum();
-        let growth = room.saturating_sub(stored).max(room / 16);
-        for (cache, (all, least)) in caches.iter().zip(wanted) {
-            let share = (all + growth / caches.len()) as f64 / (stored + growth + 1) as f64;
-            lock(cache).keep_within(least + (room as f64 * share) as usize);
-        }
+        Self { disk, loss: Arc::default() }
     }
 
     /// Why a row could not be read back, if one could not. Nothing that its shards have given since is right.

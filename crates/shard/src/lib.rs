@@ -48,10 +48,10 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError};
 
 pub use self::bitmap::Bitmap;
 use self::changes::Changes;
-pub use self::disk::{Disk, File, Request, Volume};
+pub use self::disk::{Disk, File, Request};
 pub use self::eviction::PinnedBytes;
 pub use self::fake_disk::{DiskFault, FakeDisk};
-pub use self::layer::{FirstRows, Origin};
+pub use self::layer::{FirstRows, Origin, Volume};
 pub use self::marks::Marks;
 use self::past::{Overwritten, SpareRoom, Wanted};
 pub use self::selection::{COMPACTION_CYCLE, COMPACTION_SLICES, Run, Selection};

@@ -17,9 +17,9 @@ use super::growth::Growth;
 use super::past::{Overwritten, Wanted, copy_row};
 use super::value::Value;
 
-/// A snapshot keeps its old values in blocks, each for about this many consecutive rows of those that the shard stores.
+/// A snapshot keeps its old values in blocks, each for about this many consecutive rows of those that the shard has in memory.
 const BLOCK_ROWS: usize = 1024;
-/// A block spans at most this many ids, however few of them are stored.
+/// A block spans at most this many ids, however few of them are there.
 const MOST_BLOCK_IDS: usize = 1 << 16;
 /// Old values go in chunks of about this size, so that none is ever moved and little room is left unused.
 const CHUNK_BYTES: usize = 2048;
@@ -89,8 +89,8 @@ struct Block {
 
 impl Snapshot {
     pub(super) fn new(version: Version, next: Version, value: &Value) -> Self {
-        let (width, ids_a_row) =
-            (value.row_bytes(), if value.is_elastic() { value.rows() / value.stored().max(1) } else { 1 });
+        let in_memory = if value.stays_layered() { value.memory_bytes() } else { value.size() };
+        let (width, ids_a_row) = (value.row_bytes(), value.size() / in_memory.max(1));
         let block_bits = ids_a_row.saturating_mul(BLOCK_ROWS).clamp(BLOCK_ROWS, MOST_BLOCK_IDS).ilog2();
         let chunk_bits = (CHUNK_BYTES / width.max(1)).clamp(1, MOST_CHUNK_ROWS).ilog2();
         let (tickets, layout) = (version.ticket..next.ticket, Layout { width, chunk_bits, block_bits });

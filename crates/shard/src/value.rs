@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, ensure};
 
-use super::disk::Volume;
-use super::layer::{Base, FirstRows, Origin, Overlay, View};
+use super::layer::{Base, FirstRows, Origin, Overlay, View, Volume};
 use super::past::{self, Overwritten, Wanted};
 
 /// How much is copied at a time between values that are not tensors.

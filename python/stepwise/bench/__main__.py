@@ -94,6 +94,7 @@ def parser() -> argparse.ArgumentParser:
     add("--keyed", type=COUNT, metavar="N", help="use a table by key, which admits a key after N sightings")
     add("--delay", type=WHOLE, metavar="K", help="apply each gradient K steps late, which is another job")
     add("--delay-after", type=WHOLE, metavar="N", help="the steps before that delay begins; default 0")
+    add("--ids", choices=["zipf", "drifting", "uniform"], help="how larkspur's are drawn; default zipf")
     add("--hot", choices=["key", "shard"], help="move most ids onto one row, or into one shard")
     add("--hot-share", type=SHARE, metavar="SHARE", help="of ids that --hot moves; default %(default)s")
     add("--most-rows", type=COUNT, metavar="N", help="in a table of dlrm or tables; default %(default)s")

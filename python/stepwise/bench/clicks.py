@@ -14,6 +14,9 @@ NUMBERS = 13
 HASH_MULTIPLIER = 2_654_435_761
 """A prime, so that multiplying by it permutes a feature's rows."""
 
+DRIFT = 10
+"""How many rows of each feature become the busiest with each batch, if ids drift."""
+
 Array = Any
 """A `sw.Tensor` or a NumPy array."""
 
@@ -24,11 +27,11 @@ class GraphDraws:
     where = staticmethod(sw.where)
 
     def __init__(self, seed: int, counter: sw.Tensor) -> None:
-        self._seed, self._counter = seed << 8, counter
+        self._seed, self.batch = seed << 8, counter
 
     def _next(self) -> dict[str, Any]:
         self._seed += 1
-        return {"seed": self._seed, "counter": self._counter}
+        return {"seed": self._seed, "counter": self.batch}
 
     def uniform(self, shape: tuple[int, ...], low: float, high: float) -> sw.Tensor:
         return sw.random.uniform(shape, low, high, dtype="float64", **self._next())
@@ -44,7 +47,7 @@ class NumpyDraws:
     """The same distributions from NumPy, as a function of `keys`."""
 
     def __init__(self, *keys: int) -> None:
-        self._generator = np.random.default_rng(keys)
+        self._generator, self.batch = np.random.default_rng(keys), keys[-1]
 
     def where(self, condition: Any, a: Any, b: Any) -> np.ndarray:
         return np.where(condition, a, b)
@@ -84,6 +87,8 @@ class Clicks:
     hot: str | None = None
     """Whether `hot_share` of all ids are moved onto one "key", or into one "shard"."""
     hot_share: float = 0.9
+    ranks: str = "zipf"
+    """Or "drifting", where the busy rows keep changing, or "uniform"."""
 
     @property
     def rows(self) -> int:
@@ -107,9 +112,12 @@ class Clicks:
 
     def _ids(self, draws: Draws, shape: tuple[int, ...]) -> Array:
         owned = self.rows // FEATURES
-        ids = (
-            zipf_ranks(draws, shape, owned) * (HASH_MULTIPLIER % owned) % owned + np.arange(FEATURES) * owned
-        )
+        if self.ranks == "uniform":
+            ranks = draws.uniform(shape, 0, owned).astype("int64")
+        else:
+            ranks = zipf_ranks(draws, shape, owned)
+        ranks = (ranks - DRIFT * draws.batch) % owned if self.ranks == "drifting" else ranks
+        ids = ranks * (HASH_MULTIPLIER % owned) % owned + np.arange(FEATURES) * owned
         if self.hot is None:
             return ids
         moved = draws.uniform(shape, 0.0, 1.0) < self.hot_share

@@ -67,7 +67,7 @@ class Ranker:
         """In each tower."""
         self.options, self.graph = options, sw.Graph(copies=options.copy_count)
         shard_rows = max(FEATURES, round(options.shard_mb * 1e6 / (WIDTH * 4)))
-        self.clicks = Clicks(shards, shard_rows, bag, options.hot, options.hot_share)
+        self.clicks = Clicks(shards, shard_rows, bag, options.hot, options.hot_share, options.ids)
         seeds = itertools.count((options.seed << 8) + 128)
         init = sw.init.uniform(-0.05, 0.05, seed=next(seeds))
         self.table: sw.Variable | sw.nn.KeyedEmbedding

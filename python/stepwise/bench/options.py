@@ -44,6 +44,7 @@ class Options:
     keyed: int | None = None
     delay: int = 0
     delay_after: int = 0
+    ids: str = "zipf"
     hot: str | None = None
     hot_share: float = 0.9
     most_rows: int = 1_000_000

@@ -16,7 +16,7 @@ from stepwise.bench.churn import Strike, churn
 from stepwise.bench.job import Client, Feeds
 from stepwise.bench.night import bad_night
 from stepwise.bench.prefetch import Prefetcher
-from stepwise.bench.rows_on_disk import write_every_row
+from stepwise.bench.rows_on_disk import watching_memory, write_every_row
 from stepwise.bench.site import Site
 from stepwise.bench.slow import slow_machines
 from stepwise.bench.usage import Sample
@@ -71,7 +71,10 @@ def train(site: Site, clients: Sequence[Client]) -> Record:
             session.compile(fetch=client.fetch, updates=client.updates, placer=site.options.placer_in_use)
             for session, client in zip(sessions, clients, strict=True)
         ]
+        peak: dict[str, float] = {}
         if site.options.memory_share:
+            holders = [pid for pid, role in site.processes().items() if role == "parameter task"]
+            peak = stack.enter_context(watching_memory(holders)) if holders else peak
             write_every_row(site.session)
         feeders = stack.enter_context(ThreadPoolExecutor(FEED_THREADS))
         threads = stack.enter_context(ThreadPoolExecutor(len(clients)))
@@ -92,6 +95,7 @@ def train(site: Site, clients: Sequence[Client]) -> Record:
             driver.record.reports = [fit.result() for fit in fits]
         if driver.sample:
             driver.record.usage = driver.sample.per_step_until(len(driver.record.seen))
+        driver.record.usage |= peak
         # The plans may have changed, and cannot be asked for once the sessions close.
         for step in steps:
             step.explain()

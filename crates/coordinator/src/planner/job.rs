@@ -294,6 +294,7 @@ mod tests {
                 name: String::new(),
                 kind: TaskKind::Compute,
                 speed: 1.0,
+                disk_bytes: 0,
                 memory_bytes: 1 << 34,
             },
             used_bytes: 0,

@@ -94,6 +94,11 @@ impl RegionPool {
         self.state().enlarges_at_once = true;
     }
 
+    /// At least the memory that the region has from the system.
+    pub fn resident_bytes(&self) -> usize {
+        self.state().space.resident_bytes()
+    }
+
     /// The segment that it is part of.
     pub fn segment(&self) -> &Arc<Segment> {
         &self.0.segment

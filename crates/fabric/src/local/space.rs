@@ -91,6 +91,11 @@ impl Space {
         (self.resident - self.idle) * HUGE_PAGE_BYTES
     }
 
+    /// The same, with those that are idle.
+    pub fn resident_bytes(&self) -> usize {
+        self.resident * HUGE_PAGE_BYTES
+    }
+
     pub fn has_idle_pages(&self) -> bool {
         self.idle > 0
     }

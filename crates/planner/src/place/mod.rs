@@ -47,7 +47,7 @@ pub(crate) struct Placement {
     pub spreads: Vec<Option<Arc<[TaskId]>>>,
     /// For each node that needs one task.
     pub tasks: Vec<Option<TaskId>>,
-    /// For each task of the cluster, the memory that shards leave.
+    /// For each task of the cluster, the memory that shards leave for steps.
     pub free_bytes: Vec<u64>,
     /// The machines that packed replicas leave to owners.
     pub set_aside: BTreeSet<MachineId>,
@@ -86,7 +86,12 @@ pub(crate) fn place(
         homes,
         spreads,
         tasks: Vec::new(),
-        free_bytes: room.free_bytes.clone(),
+        free_bytes: cluster
+            .tasks
+            .iter()
+            .zip(&room.free_bytes)
+            .map(|(it, &free)| it.spec.room_for_steps(free))
+            .collect(),
         set_aside: BTreeSet::new(),
     };
     let affinity = Some(&affinity).filter(|_| placer == Placer::Cost);

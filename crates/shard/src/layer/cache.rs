@@ -16,15 +16,30 @@ use super::base::Base;
 use super::frames::{Frames, State};
 use super::index::Index;
 use super::log::{Key, Log, MOST_PLACES, Read};
-use super::view::Origin;
-use crate::disk::Volume;
+use crate::disk::Device;
 
 /// A cache has this many frames, however little memory it is given.
 const LEAST_FRAMES: usize = 4;
 /// The most rows that a write changes between two evictions. So many frames are kept free.
 const ROWS_AT_ONCE: usize = 256;
+/// Rows that are being read take at most this many hundredths of the frames, and those that are read ahead fewer, so that the step whose
+/// turn it is has room for its own.
+const LOADING_PERCENTS: [usize; 2] = [75, 50];
+/// A cache leaves one part in this many of its memory unused, so that it seldom has to shrink. That evicts busy rows too, and waits for reads.
+const SPARE_SHARE: usize = 32;
 /// The most variables whose rows are kept side by side on disk: a table and three of state.
 const MOST_COLUMNS: usize = 4;
+
+/// Whose rows a shard has. Those of one workspace that have the same ids and sizes are kept together on disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Origin {
+    /// Its workspace.
+    pub workspace: WorkspaceId,
+    /// Its variable.
+    pub variable: VariableId,
+    /// The id of its first row.
+    pub first_row: usize,
+}
 
 /// Where a row's value is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +86,7 @@ pub(crate) struct Cache {
     columns: Vec<Column>,
     frames: Frames,
     log: Log,
-    /// Oldest first. Each names the frames that it is for.
+    /// In the order in which they are needed. Each names the frames that it is for.
     loads: VecDeque<Read>,
     loading_frames: usize,
     allowed_bytes: usize,
@@ -96,9 +111,9 @@ impl Column {
 }
 
 impl Cache {
-    pub(super) fn new(volume: &Volume, workspace: WorkspaceId, width: usize) -> Result<Self> {
+    pub(super) fn new(device: &Device, workspace: WorkspaceId, width: usize) -> Result<Self> {
         ensure!(width > 0, "its rows are empty");
-        let (frames, log) = (Frames::new(width), Log::new(volume, width)?);
+        let (frames, log) = (Frames::new(width), Log::new(device, width)?);
         let (columns, loads) = Default::default();
         Ok(Self { workspace, width, columns, frames, log, loads, loading_frames: 0, allowed_bytes: 0 })
     }
@@ -152,10 +167,10 @@ impl Cache {
         self.redivide(column, &[ids], &[]);
     }
 
-    /// Its disk, a column's variable, and the size of a row.
-    pub(super) fn describe(&self, column: u8) -> (Volume, Origin, usize) {
+    /// A column's variable, and the size of a row.
+    pub(super) fn describe(&self, column: u8) -> (Origin, usize) {
         let variable = self.columns[usize::from(column)].variable;
-        (self.log.volume.clone(), Origin { workspace: self.workspace, variable, first_row: 0 }, self.width)
+        (Origin { workspace: self.workspace, variable, first_row: 0 }, self.width)
     }
 
     /// About how many have been written, of so many rows of a column.
@@ -184,17 +199,22 @@ impl Cache {
         self.columns.iter().map(|it| it.index.memory_bytes()).sum::<usize>() + self.log.memory_bytes()
     }
 
-    /// How many frames it may have.
-    fn capacity(&self) -> usize {
+    /// How many frames it has memory for.
+    fn most_frames(&self) -> usize {
         let room = self.allowed_bytes.saturating_sub(self.overhead_bytes()) / self.frames.frame_bytes();
         room.clamp(LEAST_FRAMES, (u32::MAX - MOST_PLACES) as usize)
+    }
+
+    /// How many it uses.
+    fn capacity(&self) -> usize {
+        self.most_frames() - self.most_frames() / SPARE_SHARE
     }
 
     /// Has it take no more memory than this from now on.
     pub fn keep_within(&mut self, bytes: usize) {
         self.allowed_bytes = bytes;
         while let capacity = self.capacity()
-            && capacity < self.frames.all.len()
+            && self.most_frames() < self.frames.all.len()
         {
             for frame in capacity..self.frames.all.len() {
                 self.evict(frame as u32);
@@ -237,11 +257,11 @@ impl Cache {
                 self.frames.all[frame as usize].note_coming_read();
             }
         }
-        self.load(own, rows, &entries);
+        self.load(own, rows, &entries, true);
     }
 
     /// Begins to read those of these rows that are in the log, with any mates that lie beside them. False if there are none.
-    fn load(&mut self, own: Rows, rows: &[usize], entries: &[u32]) -> bool {
+    fn load(&mut self, own: Rows, rows: &[usize], entries: &[u32], is_ahead: bool) -> bool {
         let (mut on_disk, near) = (Vec::new(), self.columns.len() as u32);
         for (&row, &entry) in rows.iter().zip(entries) {
             let Location::Log(place) = Location::of(entry) else { continue };
@@ -253,7 +273,9 @@ impl Cache {
             return false;
         }
         let (capacity, mut wanted) = (self.capacity(), Vec::new());
-        on_disk.truncate((capacity / 2).saturating_sub(self.loading_frames));
+        on_disk.truncate(
+            (capacity * LOADING_PERCENTS[usize::from(is_ahead)] / 100).saturating_sub(self.loading_frames),
+        );
         self.make_room(on_disk.len(), capacity);
         for key in on_disk {
             let Location::Log(place) = self.locate(key) else { continue };
@@ -268,7 +290,8 @@ impl Cache {
         if !wanted.is_empty() {
             Probe::RowsReadFromDisk.hit();
             self.loading_frames += wanted.len();
-            self.loads.push_back(self.log.read(wanted, true));
+            // Behind the reads for later steps, it would hold up the task until the disk had nothing left to do.
+            self.loads.insert(if is_ahead { self.loads.len() } else { 0 }, self.log.read(wanted, is_ahead));
         }
         self.clean();
         true
@@ -294,6 +317,9 @@ impl Cache {
 
     fn make_room(&mut self, frames: usize, capacity: usize) {
         while self.frames.used() + frames > capacity {
+            while self.loading_frames + frames > capacity {
+                self.finish_load();
+            }
             let frame = self.frames.next_to_leave();
             self.evict(frame);
         }
@@ -360,7 +386,7 @@ impl Cache {
     /// displaces no busy row.
     pub(super) fn copy(&mut self, own: Rows, rows: &[usize], out: &mut [u8], is_use: bool) -> Result<()> {
         let mut entries = self.entries(own, rows);
-        if is_use && self.load(own, rows, &entries) {
+        if is_use && self.load(own, rows, &entries, false) {
             entries = self.entries(own, rows);
         }
         let (width, mut unwritten, mut wanted, mut late) = (self.width, Vec::new(), Vec::new(), Vec::new());
@@ -391,7 +417,7 @@ impl Cache {
         if is_use {
             entries.into_iter().filter_map(frame_of).for_each(|it| self.frames.all[it as usize].note_read());
         }
-        self.log.volume.loss().map_or(Ok(()), |why| Err(TensorError::Invalid(why.into())))
+        self.log.device.loss().map_or(Ok(()), |why| Err(TensorError::Invalid(why.into())))
     }
 
     /// Fails if the disk can take no more rows.
@@ -408,7 +434,7 @@ impl Cache {
         old: &mut [u8],
     ) -> Result<()> {
         self.check_room()?;
-        self.load(own, rows, &self.entries(own, rows));
+        self.load(own, rows, &self.entries(own, rows), false);
         let (width, capacity) = (self.width, self.capacity());
         let count = ROWS_AT_ONCE.min(capacity / 2);
         for first in (0..rows.len()).step_by(count) {

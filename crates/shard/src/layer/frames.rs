@@ -116,6 +116,9 @@ impl Frames {
             self.all[frame as usize] = taken;
             return frame;
         }
+        if self.all.len() == self.all.capacity() {
+            self.all.reserve_exact(1 + self.all.len() / 8);
+        }
         self.all.push(taken);
         self.chunks.resize(self.all.len());
         self.all.len() as u32 - 1
@@ -126,13 +129,13 @@ impl Frames {
         self.free.push(frame);
     }
 
-    /// The next frame that has not been read lately. One must be in use.
+    /// The next frame that has not been read lately. One must have its row.
     pub fn next_to_leave(&mut self) -> u32 {
         loop {
             self.hand = if self.hand + 1 < self.all.len() { self.hand + 1 } else { 0 };
             let frame = &mut self.all[self.hand];
             match frame.state {
-                State::Free => {}
+                State::Free | State::Loading => {}
                 State::Fresh => frame.state = State::Held,
                 _ if frame.uses > 0 => frame.uses -= 1,
                 _ => return self.hand as u32,
@@ -143,6 +146,7 @@ impl Frames {
     /// Keeps only so many. The others must be free.
     pub fn truncate(&mut self, count: usize) {
         self.all.truncate(count);
+        self.all.shrink_to(count + count / 4);
         self.free.retain(|&frame| (frame as usize) < count);
         self.chunks.resize(count);
     }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use stepwise_protocol::coverage::Probe;
 use stepwise_tensor::{Result, TensorError};
 
-use crate::disk::{File, Request, Volume};
+use crate::disk::{Device, File, Request};
 
 /// A segment has at least this many pages.
 const SEGMENT_PAGES: usize = 4;
@@ -96,7 +96,7 @@ pub(super) struct Cleaned {
 }
 
 pub(super) struct Log {
-    pub volume: Volume,
+    pub device: Device,
     file: Box<dyn File>,
     record_bytes: usize,
     segment_bytes: usize,
@@ -138,14 +138,14 @@ fn unusable(error: impl std::fmt::Display) -> TensorError {
 }
 
 impl Log {
-    pub fn new(volume: &Volume, width: usize) -> Result<Self> {
+    pub fn new(device: &Device, width: usize) -> Result<Self> {
         let record_bytes = HEADER_BYTES + width;
-        let page = volume.disk.page_bytes();
+        let page = device.disk.page_bytes();
         let wanted = (LEAST_RECORDS * record_bytes).clamp(SEGMENT_PAGES * page, MOST_SEGMENT_PAGES * page);
         let segment_bytes = wanted.max(record_bytes).next_multiple_of(page);
         Ok(Self {
-            file: volume.disk.create().map_err(unusable)?,
-            volume: volume.clone(),
+            file: device.disk.create().map_err(unusable)?,
+            device: device.clone(),
             record_bytes,
             segment_bytes,
             records: (segment_bytes / record_bytes) as u32,
@@ -261,7 +261,7 @@ impl Log {
 
     /// Fails if more rows could be neither written nor kept. It first tries again the writes that have failed.
     pub fn check_room(&mut self) -> Result<()> {
-        if let Some(why) = self.volume.loss() {
+        if let Some(why) = self.device.loss() {
             return Err(TensorError::Invalid(why.into()));
         }
         while self.write_error.is_some() {
@@ -316,16 +316,16 @@ impl Log {
         Read { wanted, request: self.file.read(spans, is_ahead) }
     }
 
-    /// Waits for a read, and gives each name with its value. It gives none for a row that is lost, and the volume then says so.
+    /// Waits for a read, and gives each name with its value. It gives none for a row that is lost, and the device then says so.
     ///
     /// Rule: no row comes from the disk unless its checksum shows it to be the very record that was written.
     pub fn finish(&self, Read { wanted, request }: Read, mut take: impl FnMut(u32, Option<&[u8]>)) {
-        let bytes = request.wait().inspect_err(|error| self.volume.note_loss(error)).unwrap_or_default();
+        let bytes = request.wait().inspect_err(|error| self.device.note_loss(error)).unwrap_or_default();
         let mut records = bytes.chunks_exact(self.record_bytes);
         for (seed, key, name) in wanted {
             let found = records.next().and_then(|record| decode(seed, record)).filter(|it| it.0 == key);
             if found.is_none() {
-                self.volume.note_loss("a row does not match its checksum");
+                self.device.note_loss("a row does not match its checksum");
             }
             take(name, found.map(|(_, value)| value));
         }
@@ -358,13 +358,13 @@ impl Log {
         while self.cleaning.len() < self.most_in_flight()
             && self.has_garbage(CLEANED_FROM_PERCENT)
             && self.write_error.is_none()
-            && self.volume.loss().is_none()
+            && self.device.loss().is_none()
             && self.begin_cleaning().is_some()
         {}
         let must_wait = self.has_garbage(MOST_PERCENT);
         let (segment, request) = self.cleaning.pop_front_if(|(_, request)| must_wait || request.is_done())?;
         Probe::RowLogCleaned.hit();
-        let bytes = request.wait().inspect_err(|error| self.volume.note_loss(error)).unwrap_or_default();
+        let bytes = request.wait().inspect_err(|error| self.device.note_loss(error)).unwrap_or_default();
         Some(Cleaned { segment, bytes })
     }
 
@@ -378,7 +378,7 @@ impl Log {
     /// The caller has released all of its records that it could find, but for so many that it has `left`.
     pub fn end_cleaning(&mut self, cleaned: Cleaned, left: u32) {
         if self.segments[cleaned.segment as usize].live > left {
-            self.volume.note_loss("a row does not match its checksum");
+            self.device.note_loss("a row does not match its checksum");
         }
         self.end_work_on(cleaned.segment);
     }

@@ -13,10 +13,11 @@ mod slots;
 #[cfg(test)]
 mod tests;
 mod view;
+mod volume;
 
 pub(super) use self::base::Base;
 pub use self::base::FirstRows;
-pub(super) use self::cache::Cache;
+pub use self::cache::Origin;
 pub(super) use self::overlay::Overlay;
-pub use self::view::Origin;
 pub(super) use self::view::View;
+pub use self::volume::Volume;

@@ -3,28 +3,17 @@
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use stepwise_protocol::{VariableId, WorkspaceId};
 use stepwise_tensor::{DType, Result};
 
 use super::base::Base;
-use super::cache::{Cache, Rows};
-use crate::disk::{Volume, lock};
-
-/// Whose rows a shard has. Those of one workspace that have the same ids and sizes are kept together on disk.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Origin {
-    /// Its workspace.
-    pub workspace: WorkspaceId,
-    /// Its variable.
-    pub variable: VariableId,
-    /// The id of its first row.
-    pub first_row: usize,
-}
+use super::cache::{Cache, Origin, Rows};
+use super::volume::{Volume, lock};
 
 /// Its own rows are counted from zero.
 pub(crate) struct View {
     pub base: Base,
     dtype: DType,
+    volume: Volume,
     cache: Arc<Mutex<Cache>>,
     column: u8,
     ids: Range<usize>,
@@ -43,10 +32,10 @@ impl View {
         let suitable = caches.filter_map(|it| Some((lock(&it).affinity(origin, &ids, width)?, it.clone())));
         let cache = match suitable.max_by_key(|(affinity, _)| *affinity) {
             Some((_, cache)) => cache,
-            None => volume.add(Cache::new(volume, origin.workspace, width)?),
+            None => volume.add(Cache::new(&volume.device, origin.workspace, width)?),
         };
         let column = lock(&cache).attach(origin.variable, ids.clone())?;
-        Ok(Self { base, dtype, cache, column, ids })
+        Ok(Self { base, dtype, volume: volume.clone(), cache, column, ids })
     }
 
     pub fn cache(&self) -> MutexGuard<'_, Cache> {
@@ -101,7 +90,13 @@ impl View {
             &[self.ids.start..ids.start, ids.clone()],
         );
         self.ids.end = ids.start;
-        Self { base: self.base.shifted(row as isize), cache: self.cache.clone(), ids, ..*self }
+        Self {
+            base: self.base.shifted(row as isize),
+            volume: self.volume.clone(),
+            cache: self.cache.clone(),
+            ids,
+            ..*self
+        }
     }
 
     /// Takes the rows of the one that follows it, if they are in the same column.
@@ -121,9 +116,9 @@ impl View {
 
     /// One with no row written, on the same disk, for so many rows of the variable from this `offset` on.
     pub fn blank(&self, offset: isize, rows: usize) -> Result<Self> {
-        let (volume, origin, width) = self.cache().describe(self.column);
+        let (origin, width) = self.cache().describe(self.column);
         let origin = Origin { first_row: self.ids.start.wrapping_add_signed(offset), ..origin };
-        Self::new(&volume, origin, self.base.shifted(offset), self.dtype, (rows, width))
+        Self::new(&self.volume, origin, self.base.shifted(offset), self.dtype, (rows, width))
     }
 }
 

@@ -19,6 +19,8 @@ use super::chores::{PartId, SLICE_BYTES, invalid};
 const READ_AHEAD: RangeInclusive<usize> = 6..=32;
 /// The parts that are read ahead take at most one part in this many of the shard, beyond the fewest.
 const READ_AHEAD_SHARE: u64 = 20;
+/// Those of a shard that is elastic or on disk take one part in this many of the task's memory instead, and are two at least.
+const READ_AHEAD_OF_TASK: u64 = 8;
 /// The initializer fills this share of the shard in one slice, within limits. That is enough work for several threads
 /// only if the shard is large.
 const FILLS_A_SHARD: usize = 128;
@@ -42,6 +44,8 @@ pub(super) struct Housing<'a> {
     pub volume: Option<&'a Volume>,
     /// See [`crate::Thresholds::least_packed_bytes`].
     pub least_packed_bytes: (usize, usize),
+    /// The task's limit, if it has one.
+    pub memory_bytes: Option<usize>,
 }
 
 pub(super) struct Load {
@@ -64,6 +68,8 @@ pub(super) struct Load {
     total_bytes: u64,
     /// Laid down since the leader last heard.
     untold_bytes: usize,
+    /// What the parts that are read ahead may take, and how many may be in any case.
+    ahead: (u64, usize),
 }
 
 fn bytes_to_read(recipe: &Recipe) -> u64 {
@@ -82,7 +88,7 @@ impl Load {
     pub(super) fn of_shard(
         recipe: Recipe,
         (workspace, shard): (WorkspaceId, ShardId),
-        Housing { volume, least_packed_bytes }: Housing,
+        Housing { volume, least_packed_bytes, memory_bytes }: Housing,
     ) -> Result<Self, ChoreError> {
         let (dtype, shape, start) = (recipe.dtype, shape_of(&recipe), recipe.rows.start);
         let first = || FirstRows { init: recipe.source.init.clone(), shape: recipe.shape.clone(), start };
@@ -99,7 +105,10 @@ impl Load {
             None if is_worth_packing => Value::packed(dtype, &shape, first()),
             None => return Self::new(recipe),
         };
-        Ok(Self::over(recipe, value.map_err(invalid)?))
+        let load = Self::over(recipe, value.map_err(invalid)?);
+        let ahead =
+            memory_bytes.filter(|_| load.value.stays_layered()).map(|it| (it as u64 / READ_AHEAD_OF_TASK, 2));
+        Ok(Self { ahead: ahead.unwrap_or(load.ahead), ..load })
     }
 
     /// One that makes a tensor.
@@ -131,6 +140,7 @@ impl Load {
         Self {
             total_bytes: to_fill.sum::<u64>() + bytes_to_read(&recipe),
             written: Bitmap::new(recipe.rows.len(), value.row_bytes()),
+            ahead: (value.memory_bytes() as u64 / READ_AHEAD_SHARE, *READ_AHEAD.start()),
             recipe,
             value,
             unfilled,
@@ -243,10 +253,10 @@ impl Load {
 
     /// The position of the first of the `count` parts that is not to be asked for yet.
     fn read_ahead_until(&self, count: usize) -> usize {
-        let mut room = self.value.memory_bytes() as u64 / READ_AHEAD_SHARE;
+        let (mut room, fewest) = self.ahead;
         let is_too_far = |&position: &usize| {
             room = room.saturating_sub(self.part(position).bytes);
-            room == 0 && position >= self.laid + READ_AHEAD.start()
+            room == 0 && position >= self.laid + fewest
         };
         let end = count.min(self.laid + READ_AHEAD.end());
         (self.laid..end).find(is_too_far).unwrap_or(end)

@@ -425,6 +425,17 @@ impl Task {
         std::mem::take(&mut self.released_bytes)
     }
 
+    /// Its process has this much memory, by the system's count. The rows that it caches from its disk give way if that is near its limit.
+    pub fn note_resident(&mut self, bytes: usize) {
+        let now = self.now();
+        self.paging.iter_mut().for_each(|paging| paging.note_resident(bytes, now, &self.shards));
+    }
+
+    /// Past this, they do.
+    pub fn crowded_bytes(&self) -> usize {
+        self.paging.as_ref().map_or(usize::MAX, Paging::crowded_bytes)
+    }
+
     /// Whether any step is in flight here.
     pub fn has_steps(&self) -> bool {
         !self.executor.is_empty()
@@ -502,8 +513,11 @@ impl Task {
                 ));
             }
             _ => {
-                let housing =
-                    Housing { volume, least_packed_bytes: self.executor.thresholds().least_packed_bytes };
+                let housing = Housing {
+                    volume,
+                    least_packed_bytes: self.executor.thresholds().least_packed_bytes,
+                    memory_bytes: self.memory_bytes,
+                };
                 self.chores.begin(order, (room, housing), self.now(), &mut self.shards, &mut self.outputs)
             }
         }

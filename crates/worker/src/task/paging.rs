@@ -1,8 +1,10 @@
 //! Which of a task's shards keep their rows on its disk, and how much memory is left for those and for elastic ones.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stepwise_graph::Occupancy;
+use stepwise_program::TaskSpec;
 use stepwise_protocol::control::Chore;
 use stepwise_shard::{Disk, Volume};
 use stepwise_tensor::Tensor;
@@ -10,8 +12,14 @@ use stepwise_tensor::Tensor;
 use super::load::shape_of;
 use crate::executor::Shards;
 
-/// Shards that are elastic or on disk grow until a task's shards take this many hundredths of its memory. The rest is for steps and old versions.
-const SHARDS_PERCENT: usize = 75;
+/// The rest of a task's memory is for steps and old versions.
+const SHARDS_PERCENT: usize = TaskSpec::SHARDS_PERCENT as usize;
+/// Cached rows give way once a task's process has this many hundredths of its limit, by the system's count.
+const RESIDENT_PERCENT: usize = 85;
+/// The memory that they have given up comes back to them by half in this time.
+const HALF_LIFE: Duration = Duration::from_secs(10);
+/// They keep this many hundredths of its limit in any case, since each step must bring its rows into memory.
+const LEAST_CACHED_PERCENT: usize = 25;
 /// A new shard goes to disk unless it and the others that are not there take at most this many hundredths of the memory.
 const WHOLE_PERCENT: usize = 25;
 /// A row of fewer bytes than this gains little on disk, since it leaves an entry in an index. Its shard may take twice that share.
@@ -23,12 +31,14 @@ const SMALL_SHARE: usize = 64;
 pub struct Paging {
     volume: Volume,
     memory_bytes: usize,
+    /// The most that its process has lately had beside the caches, and when that was last worked out.
+    other_bytes: (f64, Duration),
 }
 
 impl Paging {
     /// For a task with this limit.
     pub fn new(disk: Arc<dyn Disk>, memory_bytes: usize) -> Self {
-        Self { volume: Volume::new(disk), memory_bytes }
+        Self { volume: Volume::new(disk), memory_bytes, other_bytes: Default::default() }
     }
 
     /// See [`Volume::loss`].
@@ -66,11 +76,26 @@ impl Paging {
         (size > room && size > 0).then_some(&self.volume)
     }
 
-    /// Gives the shards on disk the memory that the others leave.
+    pub(super) fn crowded_bytes(&self) -> usize {
+        self.share(RESIDENT_PERCENT)
+    }
+
+    pub(super) fn note_resident(&mut self, bytes: usize, now: Duration, shards: &Shards) {
+        let (peak, then) = self.other_bytes;
+        let faded = peak * 0.5f64.powf(now.saturating_sub(then).div_duration_f64(HALF_LIFE));
+        self.other_bytes = (faded.max(bytes.saturating_sub(self.volume.memory_bytes()) as f64), now);
+        if bytes > self.crowded_bytes() {
+            self.share_memory(shards);
+        }
+    }
+
+    /// Gives the shards on disk the memory that the others leave, and the rest of the process. In a task that is hardly larger than the process
+    /// itself they still have [some](LEAST_CACHED_PERCENT).
     pub(super) fn share_memory(&self, shards: &Shards) {
         let others = shards.values().map(|shard| shard.value()).filter(|value| !value.is_on_disk());
-        self.volume
-            .keep_within(self.share(SHARDS_PERCENT).saturating_sub(others.map(|it| it.memory_bytes()).sum()));
+        let planned = self.share(SHARDS_PERCENT).saturating_sub(others.map(|it| it.memory_bytes()).sum());
+        let free = self.crowded_bytes().saturating_sub(self.other_bytes.0 as usize);
+        self.volume.keep_within(planned.min(free.max(self.share(LEAST_CACHED_PERCENT))));
     }
 }
 

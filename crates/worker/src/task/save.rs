@@ -28,7 +28,9 @@ const LEAST_PIECE_BYTES: usize = 4 << 20;
 const MOST_PIECE_BYTES: usize = 32 << 20;
 
 /// A slice of a save of a shard on disk takes in about a band of its log, so that it reads each segment once.
-const SLICE_BYTES_ON_DISK: usize = 2 << 20;
+const SLICE_BYTES_ON_DISK: usize = 1 << 20;
+/// Its pieces are as small as this if its task has little memory, which must also hold them when the shard is loaded.
+const LEAST_PIECE_BYTES_ON_DISK: usize = 1 << 20;
 
 /// The buffers that a task keeps for its next save take no more than one part in this many of its memory.
 const SPARE_BUFFERS_SHARE: usize = 32;
@@ -117,7 +119,11 @@ impl Save {
         } else {
             shard.value().size()
         };
-        let piece_bytes = (bytes / 128).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
+        let mut piece_bytes = (bytes / 128).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
+        if shard.value().is_on_disk() {
+            piece_bytes =
+                piece_bytes.min(LEAST_PIECE_BYTES_ON_DISK.max(shard.value().memory_bytes() / BUFFERS_SHARE));
+        }
         let longest_run = runs.iter().map(|run| run.count).max().unwrap_or(0);
         let piece_rows = piece_bytes.div_ceil(row_bytes.max(1)).min(longest_run);
         let pieces: usize = runs.iter().map(|run| run.count.div_ceil(piece_rows.max(1))).sum();

@@ -126,6 +126,7 @@ impl Workspace {
             variable("squares", DType::F32, &[rows, WIDTH], table, small),
             variable("weights", DType::F32, &[WIDTH], 1, uniform(2)),
         ];
+        variables.iter_mut().for_each(|it| it.is_elastic = most_shards == 3 && it.shape == [64, WIDTH]);
         for variable in variables.iter_mut().filter(|_| copied > 0.0 && random.chance(copied)) {
             variable.copies = 2;
         }

@@ -208,6 +208,7 @@ impl MachineSpec {
             name: format!("{label}-{index}-{position}"),
             kind,
             speed: 1.0,
+            disk_bytes: 0,
             memory_bytes: 1 << 30,
         };
         Self { tasks: (0..tasks).map(task).collect(), ..Self::draw(index, random) }
@@ -225,6 +226,7 @@ impl MachineSpec {
                 name: format!("{label}-{index}-{position}"),
                 kind,
                 speed: random.one_of([1.0, 1.0, 1.0, 0.1]),
+                disk_bytes: 0,
                 memory_bytes: 1 << 30,
             }));
         }

@@ -608,8 +608,15 @@ impl World {
     pub fn introduction(&self, machine: usize) -> Join {
         let is_leaf = self.agents[machine].is_leaf;
         let kind = if machine == COMPUTE || is_leaf { TaskKind::Compute } else { TaskKind::Parameter };
-        let task = TaskSpec { name: format!("task-{machine}"), kind, speed: 1.0, memory_bytes: 1 << 30 };
+        let task = TaskSpec {
+            name: format!("task-{machine}"),
+            kind,
+            speed: 1.0,
+            disk_bytes: 0,
+            memory_bytes: 1 << 30,
+        };
         let idle = TaskSpec {
+            disk_bytes: 0,
             name: format!("idle-{machine}"),
             kind: TaskKind::Compute,
             speed: 1e-6,

@@ -217,6 +217,7 @@ impl Memory {
     fn measure_now(&mut self, shards: &mut Shards, now: i64) {
         self.budget.is_stale.store(false, Relaxed);
         self.budget.written.store(0, Relaxed);
+        self.spill_beside_caches(shards);
         let mut old = self.count(shards);
         // One slice each time keeps ahead of most jobs. Steps wait for more only if they would otherwise fail.
         while !self.budget.has_room_for(old / PINNED_PER_FREE) && self.spill_some(shards) {

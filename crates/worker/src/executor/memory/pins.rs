@@ -23,6 +23,9 @@ const SLICE_BYTES: usize = 4 << 20;
 /// A file takes a page at least, so a shard whose writes have replaced less keeps that in memory.
 const LEAST_SPILLED_BYTES: usize = 4 << 10;
 
+/// A shard on disk keeps its pinned rows in memory up to one part in this many of what it caches.
+const PINNED_BESIDE_CACHE: usize = 8;
+
 /// The room that one user's steps want beside pinned versions.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Want {
@@ -74,6 +77,17 @@ impl Memory {
             let _charging = self.owners.get(workspace).map(|holder| holder.charging_writes(&[]));
             shard.spill_pinned_rows().unwrap_or(false)
         })
+    }
+
+    /// Spills what is pinned of shards on disk early, since the rows that they cache would otherwise give way to it.
+    pub(super) fn spill_beside_caches(&self, shards: &mut Shards) {
+        for ((workspace, _), shard) in shards.iter_mut().filter(|(_, it)| it.value().is_on_disk()) {
+            if shard.pinned_bytes().in_memory > shard.value().memory_bytes() / PINNED_BESIDE_CACHE {
+                let _charging = self.owners.get(workspace).map(|holder| holder.charging_writes(&[]));
+                // If there is no room for them there, they stay.
+                let _ = shard.spill_pinned_rows();
+            }
+        }
     }
 
     /// How much of what a shard's writes have replaced may go to disk.
