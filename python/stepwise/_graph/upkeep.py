@@ -175,7 +175,7 @@ class Upkeep(Implied):
     def _stamps(
         self, absent: Tensor, homes: Tensor, held: Tensor, trained: list[Tensor], now: Tensor
     ) -> Tensor:
-        """When each row of these buckets was last trained, wherever a key may have to go. The rest are now."""
+        """When each row of these buckets was last trained, if a key may have to leave it, and else now."""
         table, count = self.table, sw.size(homes, 0)
         # The keys come in order of bucket.
         _, buckets = sw.unique(sw.hash(absent) % len(table.keys), return_inverse=True)
