@@ -35,6 +35,8 @@ With 100,000 files in one local folder, `os.listdir` took 54 ms, our own listing
 | A bucket | One page from 500 names before the end of each of the 16 folders last landed in, and one at the very end, all at once | One page |
 
 The first design listed a bucket from its greatest name alone. That misses the commonest layout, random names in an hour's folder, and writers that each have a folder.
+A flat folder of 100,000 files is the one case whose cost grows: each change has it listed again, which took 90 to 130 ms where a quiet look took 2 to 3. Looks take half of a core at most.
+A backlog of tiny files goes at about 1,000 a second from a disk, and 110 from SeaweedFS on a busy host, nearly all of it in their footers and samples.
 `inotify` would spare a flat folder its listing, but hears nothing of other machines' writes to a network's file system, and that is what a cluster reads. It was not built.
 
 ## Files that are not right
@@ -52,6 +54,7 @@ We first meant to catch a compaction only by the files that it deletes. But it w
 So [samples](evidence-of-copied-rows.md) are kept of the last 32 files, the last 32 even ones, and so on: 220 of 100,000. A merge of a sixteenth of the files since its oldest has one. They are read from the files, and never stored.
 
 **What failed.** A loop hung if another program had committed the very record that it had planned: it waited to be asked for the next. Only the test with three programs met that.
+And a file that had gone was reported only once no other was waiting to be surveyed, so a busy folder would have stalled in silence. We found that by reading.
 
 ## What is left
 
@@ -59,4 +62,5 @@ So [samples](evidence-of-copied-rows.md) are kept of the last 32 files, the last
 - Every replica decodes the pages that hold its few rows of a fresh file. With 400 replicas and no page index, that is most of the file each.
 - A segment is not shuffled with others, so a backlog of large files is read a file at a time.
 - Of a nightly ledger, only the files that are present are carried over. And a dataset that stops following must be told once what has been read.
+- `sw.data.delta` is not built. It would be another source of records, with the table's version in each. It needs each commit's added and removed files with their `dataChange`, at a cost that does not grow with the table.
 - `drop_remainder` is refused. It would need a segment's last rows to pass into the next.

@@ -25,6 +25,11 @@ Because every write of a name has the same checkpoint's rows, a late one does no
 A bucket cannot rename a folder, and pyarrow, DuckDB and Polars never look for `_SUCCESS`. So an unfinished folder holds a text file named `UNFINISHED.parquet`, which fails them. We tried pyarrow and our own reader.
 It is also the workers' permission: they write only where it begins with the step's token, so one user's graph cannot write over another's finished files.
 
+## Speed
+
+`stepwise bench predict` scores 8 million of Larkspur's examples. On ten cores of a busy host, with a table of 1 GB, it first made 0.7 to 0.9 million a second on 35% of them. PyTorch, with a process a core over one shared table, made 0.6 to 0.9 million.
+With half of the files, a parameter task for each core gave 1.5 to 1.7 million and 47%. The longest gaps were then at the files' ends, since the look at the history waited for its session's steps. On a second session it was 1.6 to 1.8 million and 75%.
+
 ## What is left
 
 - One task takes in all the results, so wide rows are bound by one machine's link. A writer in each replica needs the fetches from before they are joined.

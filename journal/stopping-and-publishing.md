@@ -39,4 +39,22 @@ The author of the code made that check, and the judge has no such scenario yet.
 
 **What failed.** The publisher's session was kept through errors, so after a rollback it was told of the loss for ever. It now opens another.
 
+## Saves that keep up with their period
+
+`stepwise bench online` follows a flat folder that gains 96,000 examples a second in four files, trains Larkspur's model by key, and asks for a save each second. A file is *fresh* once a server has read all its rows from the deltas.
+Every save was spread over 8 s or went at 12 MB/s, however often it was asked for.
+
+| Option | Outcome |
+|---|---|
+| A deadline in the request | Not built. It is a new request for every client and an old leader to refuse, and `save_every` has said the same thing already |
+| No pacing for loops that publish | Not built. A loop that publishes every ten minutes would stop its steps for nothing |
+| **A save takes a third of the time since the one before, and 8 s at most** | Chosen. The leader tells the shards. A job that saves every 30 s is paced as it was, and a save still gives way threefold if steps suffer |
+
+| Ten cores of a busy host, a table of 1 GB, two runs each in turns | Fresh: median | 99th percentile | Delta | A score: median, 99th percentile |
+|---|--:|--:|--:|--:|
+| Before | 7.4 and 8.0 s | 12.8 and 13.5 s | 167 MB | 7 and 12 ms; 53 and 62 |
+| After | 3.3 and 2.0 s | 4.4 and 2.9 s | 85 MB | 28 and 14 ms; 96 and 56 |
+
+So scores pay for it where cores are few: three times as many saves write half as much again, and the shards that copy them also serve the scores.
+
 **What is missing.** No shipment is deleted, and no whole export is written along the way, so a new server reads every delta. `sw.serving.apply` keeps a base up to date meanwhile.

@@ -1,6 +1,7 @@
 """A loop that follows a folder. The weights count how often each row was trained on, and in what order."""
 
 import io
+import itertools
 import os
 import shutil
 import threading
@@ -243,6 +244,45 @@ def test_new_files_are_refused_while_a_taken_one_is_gone_unless_files_expire(tmp
         train(session, tmp_path)
     train(session, tmp_path, files_expire=True)
     assert_once(session, range(60))
+
+
+def test_a_file_that_goes_is_reported_though_others_never_stop_landing(tmp_path):
+    def land_for_ever():
+        for at in itertools.takewhile(lambda _: not ended.wait(0.005), range(1, ROWS // 2)):
+            land(tmp_path, f"{at}.parquet", range(2 * at, 2 * at + 2))
+
+    land(tmp_path, "0.parquet", range(2))
+    ended, (step, data) = threading.Event(), model(sw.serial(), tmp_path, idle_seconds=None)
+    (landing := threading.Thread(target=land_for_ever)).start()
+    with pytest.raises(sw.InvalidRequest, match=r"are gone, such as 0\.parquet"):
+        sw.fit(step, data, 1, on_result=lambda *_: (tmp_path / "0.parquet").unlink(missing_ok=True))
+    assert landing.is_alive()
+    ended.set()
+    landing.join()
+
+
+def test_a_compaction_is_refused_before_it_has_deleted_its_parts(tmp_path):
+    session = sw.serial()
+    for at in range(300):
+        land(tmp_path, f"{at}.parquet", range(40 * at, 40 * at + 40))
+    train(session, tmp_path, batch_size=1024, window=4096)
+    land(tmp_path, "merged.parquet", reversed(range(400, 1200)))
+    with pytest.raises(sw.InvalidRequest, match=r"merged\.parquet, with rows of"):
+        train(session, tmp_path, batch_size=1024, window=4096)
+    assert_once(session, range(12_000))
+
+
+def test_a_batch_that_is_not_finite_is_skipped_and_later_files_are_read(session, tmp_path):
+    for at in range(6):
+        land(tmp_path, f"{at}.parquet", range(16 * at, 16 * at + 16))
+    g = sw.Graph()
+    data = sw.data.parquet(g, "logs", tmp_path, {"id": "int64"}, 16, window=16, follow=True, idle_seconds=0)
+    ids, weight = data.batch()["id"], g.variable("weight", ())
+    loss = (weight / (ids - 40).astype("float32")).sum()
+    updates = [sw.optim.SGD(0.1).minimize(loss), g.variable("seen", ROWS, "int64").scatter_add(ids, 1)]
+    with pytest.warns(RuntimeWarning, match="skipped 1 of 6"):
+        sw.fit(session.compile(updates=updates), data, skip_nonfinite=True)
+    assert_once(session, range(32), range(48, 96))
 
 
 def test_what_is_not_parquet_is_named_unless_it_holds_no_rows(tmp_path):

@@ -120,13 +120,14 @@ class _Predicting(Scoring):
         job = self._job = job or self._begin(wanted)
         if job.work != self._work or (wanted is not None and self._find(wanted).id != job.checkpoint):
             raise InvalidRequest(
-                f"{destination.folder} has another prediction. Delete it, or choose a new folder"
+                f"{destination.folder} has another prediction. Choose a new folder, or delete it"
+                + ("" if is_finished else f" and release the checkpoint {job.token!r}")
             )
         if is_finished and wanted is None and self._last_loss_if_as_saved(session) is None:
             raise InvalidRequest(
                 f"{destination.folder} has a prediction from earlier weights. Delete it, or choose another"
             )
-        if not is_finished and not self._run_in_place():
+        if not is_finished and self._unwritten() and not self._run_in_place():
             self.run_in_fork(job.checkpoint, self._write)
         if lacking := self._unwritten():
             raise InvalidRequest(

@@ -115,11 +115,13 @@ class _Stream:
             raise Overtaken(OVERTAKEN)
         self._count = len(standing.log.records)
         """How many records have been submitted."""
-        if plan is None or plan.count_at(standing.log.heads[-1]) is None:
+        is_planned = plan is not None and plan.count_at(standing.log.heads[-1]) is not None
+        if self._scout is None or self._scout.failure is not None or not is_planned:
             self.close()
-            landings = Landings(dataset._terms(session), standing.log, self._patience)
+            landings = Landings(
+                dataset._terms(session), plan if plan and is_planned else standing.log, self._patience
+            )
             self._scout = _Scout(landings, dataset, self._patience, self._news)
-        assert self._scout is not None, "there is one with any plan"
         self._scout.ask_beyond(self._count)
         self._standing, self._indices = standing, indices_in(history, prefix)
         self._meanings = dict(it for record in standing.log.records for it in record.meanings)
@@ -202,7 +204,7 @@ class _Scout:
         """As `Landings` gives them, while the dataset has been idle for long enough."""
         self._asked = len(landings.log.records)
         self._woken, self._is_closed = threading.Event(), False
-        self._failure: BaseException | None = None
+        self.failure: BaseException | None = None
         threading.Thread(target=self._run, name="stepwise-fit-files", daemon=True).start()
 
     def ask_beyond(self, count: int) -> None:
@@ -212,8 +214,8 @@ class _Scout:
     def check(self) -> None:
         """Raises what has made it give up."""
         with explained(self._dataset):
-            if self._failure is not None:
-                raise self._failure
+            if self.failure is not None:
+                raise self.failure
 
     def close(self) -> None:
         self._is_closed = True
@@ -227,21 +229,22 @@ class _Scout:
         while not self._is_closed:
             self._woken.clear()
             try:
-                if (began := time.monotonic()) >= next_look:
+                if has_looked := (began := time.monotonic()) >= next_look:
                     next_look = began + pause
                     landings.look()
-                    answered = time.monotonic()
                     # A folder's looks keep a core busy, so they take half of the time at most.
-                    next_look = answered + max(pause, 0 if is_first else min(answered - began, 1.0))
+                    took = time.monotonic() - began
+                    next_look = began + took + max(pause, 0 if is_first else min(took, 1.0))
                     is_first = False
                 if self._asked >= len(landings.log.records) and landings.plan(min(LINGER_SECONDS, idle)):
                     self._news.set()
                 is_idle = not is_first and time.monotonic() - landings.landed_at >= idle
                 self.leftovers = landings.leftovers() if is_idle else None
+                answered = time.monotonic() if has_looked else answered
             except BaseException as error:
                 self.leftovers = None
                 is_outage = isinstance(error, TimeoutError | Unavailable)
                 if not is_outage or time.monotonic() - answered >= self._patience:
-                    self._failure = error
+                    self.failure = error
                     return
             self._woken.wait(max(next_look - time.monotonic(), 0))

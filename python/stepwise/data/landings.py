@@ -320,10 +320,7 @@ class Landings:
             return None
         terms, now, group = self._terms, time.monotonic(), list(self._group())
         if self._gone:
-            if (
-                self._stamps
-                or now - max(min(self._gone.values()), self._ready[group[0].file.name][1]) < GRACE_SECONDS
-            ):
+            if now - max(min(self._gone.values()), self._ready[group[0].file.name][1]) < GRACE_SECONDS:
                 return None
             raise Refusal(
                 f"has new files such as {group[0].file.name} while {len(self._gone)} that it has taken are "
