@@ -291,18 +291,39 @@ fn machines_of<'a>(tasks: impl Iterator<Item = &'a Task>) -> Vec<MachineId> {
 
 #[cfg(test)]
 mod tests {
+    use stepwise_program::TaskSpec;
+
     use super::*;
+    use crate::Measure;
+
+    /// The machines that a step of so many seconds does without, among so many with these lags.
+    fn left(machines: u32, usual_seconds: f64, lag_ms: impl Fn(u32) -> u32) -> Vec<u32> {
+        let spec = TaskSpec { name: String::new(), kind: TaskKind::Compute, speed: 1.0, memory_bytes: 1 };
+        let task = |machine| Task {
+            id: TaskId { machine: MachineId(machine), index: 0 },
+            spec: spec.clone(),
+            used_bytes: 0,
+            load: 0.0,
+            spare: false,
+        };
+        let measure = |machine| Measure { lateness: f64::from(lag_ms(machine)) / 1e3, speed: 1.0 };
+        let costs =
+            Costs { usual_seconds, measures: (0..machines).map(measure).collect(), ..Costs::default() };
+        let cluster = Cluster { tasks: (0..machines).map(task).collect(), ..Cluster::default() };
+        machines_to_leave(&cluster, &costs).into_iter().map(|machine| machine.0).collect()
+    }
 
     #[test]
     fn as_many_are_left_out_as_pays() {
-        let left = [0.01, 0.5, 60.0].map(|seconds| worth_leaving(&[0.4, 0.1, 0.02, 0.02], 12, seconds));
-        assert_eq!(left, [4, 2, 1]);
+        let lag_ms = |machine: u32| [20, 100, 20, 400].get(machine as usize).map_or(0, |&it| it);
+        let left = [0.01, 0.5, 60.0].map(|seconds| left(12, seconds, lag_ms));
+        assert_eq!(left, [&[0, 1, 2, 3][..], &[1, 3], &[3]]);
     }
 
     #[test]
     fn mild_noise_on_many_machines_costs_a_long_step_none_of_them() {
-        let noise = Vec::from_iter((0..28).map(|rank| 0.059 - f64::from(rank) * 0.0007));
-        assert_eq!(worth_leaving(&noise, 200, 1.0), 0);
-        assert_eq!(worth_leaving(&[&[0.3], &noise[..]].concat(), 200, 1.0), 1);
+        let noise = |machine: u32| if machine % 29 < 4 { 40 + machine % 20 } else { 0 };
+        assert_eq!(left(200, 1.0, noise), [0; 0]);
+        assert_eq!(left(200, 1.0, |machine| if machine == 77 { 300 } else { noise(machine) }), [77]);
     }
 }

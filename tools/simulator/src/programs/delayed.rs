@@ -23,8 +23,15 @@ pub fn stages(table: &Variable, weights: &Variable) -> impl Iterator<Item = Vari
     rows.into_iter().chain(DENSE.map(|name| stage(name, weights, Role::State)))
 }
 
-pub fn build(mut g: Builder, random: &mut Random) -> Program {
-    let replicas = random.within(1..=6);
+pub fn build(g: Builder, random: &mut Random) -> Program {
+    with_replicas(g, random.within(1..=6), random)
+}
+
+pub fn build_wide(g: Builder, random: &mut Random) -> Program {
+    with_replicas(g, random.within(towers::WIDE), random)
+}
+
+fn with_replicas(mut g: Builder, replicas: usize, random: &mut Random) -> Program {
     let (losses, fresh) = towers::gradients(&mut g, replicas);
     // A real warm-up ends once. This one comes back now and then, so that faults meet both its ends.
     let (count, one, period) = (g.read("count"), g.constant(1i64), g.constant(random.one_of([3i64, 11])));

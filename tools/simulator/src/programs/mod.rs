@@ -177,15 +177,24 @@ impl Workspace {
 
     /// The same, with a delay and the variables that it needs.
     pub fn with_delay(&self, random: &mut Random) -> Self {
+        self.with_stages().with_trainer(delayed::build, delayed::meddle, random)
+    }
+
+    fn with_stages(&self) -> Self {
         let find = |name| self.variables.iter().find(|it| it.name == name).expect("every workspace has it");
         let mut staged = self.with_programs(Vec::new());
         staged.variables.extend(delayed::stages(find("table"), find("weights")));
-        staged.with_trainer(delayed::build, delayed::meddle, random)
+        staged
     }
 
-    /// The same as [`Self::with_training`], but its replicas have backups and few owners.
+    /// The same as [`Self::with_training`], or in some seeds as with a delay, but its replicas have backups and few owners.
     pub fn with_backups(&self, random: &mut Random) -> Self {
         use ExchangeForm::{Direct, Flat, Nested, Striped};
+        let staged = random.chance(0.25).then(|| self.with_stages());
+        let (trainer, other): (Build, Build) = match staged {
+            Some(_) => (delayed::build_wide, delayed::meddle),
+            None => (towers::build_wide, nudge::build),
+        };
         let recipe = |random: &mut Random| {
             let exchange = Exchange {
                 owners_on: Some(random.one_of([OwnersOn::Replicas, OwnersOn::Idle])),
@@ -194,11 +203,11 @@ impl Workspace {
                 machines: Some(random.one_of([4, Exchange::ALL_MACHINES])),
                 cover: Some(random.one_of([Cover::Pairs, Cover::Backups])),
             };
-            (towers::build_wide as Build, Random::new(random.bits()), Placer::Exchange(exchange))
+            (trainer, Random::new(random.bits()), Placer::Exchange(exchange))
         };
         let mut chosen = vec![recipe(random); random.one_of([4, 12])];
-        chosen.extend([recipe(random), (nudge::build, Random::new(random.bits()), Placer::Cost)]);
-        self.with_programs(chosen)
+        chosen.extend([recipe(random), (other, Random::new(random.bits()), Placer::Cost)]);
+        staged.as_ref().unwrap_or(self).with_programs(chosen)
     }
 
     fn with_trainer(&self, trainer: Build, other: Build, random: &mut Random) -> Self {

@@ -7,13 +7,15 @@ use stepwise_graph::{Op, UpdateKind, Value};
 use super::{Builder, Program};
 use crate::random::Random;
 
+/// Enough replicas for each of several machines to have some.
+pub const WIDE: std::ops::RangeInclusive<usize> = 4..=12;
+
 pub fn build(g: Builder, random: &mut Random) -> Program {
     with_replicas(g, random.within(1..=6))
 }
 
-/// With enough replicas for each of several machines to have some.
 pub fn build_wide(g: Builder, random: &mut Random) -> Program {
-    with_replicas(g, random.within(4..=12))
+    with_replicas(g, random.within(WIDE))
 }
 
 pub fn with_replicas(mut g: Builder, replicas: usize) -> Program {
