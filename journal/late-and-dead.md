@@ -44,7 +44,8 @@ What is left after a kill comes 0.1 s later, so it is probably the change of pla
 ## What the simulator found
 
 The family `laggards` has pairs and backups under freezes, deaths, cancels and changing owners, and links whose senders drop stale frames. Its first 200 seeds had one hang: **a task that ran only a guest was not counted as part of the plan,**
-so its restart went unnoticed, and the new task lacked the program. We had expected the first bug in the waking of backups. Two more seeds failed only because the family mixed crashes with a store that is spoilt for good, which is sound only without them.
+so its restart went unnoticed, and the new task lacked the program. We had expected the first bug in the waking of backups. Another hang took about 3,500 seeds: **an abort went to an excused machine that was back, but not yet in the epoch.** It never answered, and the next plan that needed it waited for ever.
+Two more seeds failed only because the family mixed crashes with a store that is spoilt for good, which is sound only without them.
 
 ## Holders, which nothing covers
 
@@ -61,8 +62,8 @@ With a link cut from 400 to 20 Mbit/s, the step after 25 s then took 0.96 to 1.0
 
 ## Recasts
 
-In turns on 60 real machines, median steps took 17.6 ms with `3369f216`, 17.5 with recasts and 17.1 without. So they were not the loss that we had feared, and no gain showed. A change that brought in machines which had been idle for a minute paused commits for 285 to 370 ms.
-The leader now times that pause, and follows lateness again only after 40 times as long.
+In turns on 60 real machines, median steps took 17.6 ms with `3369f216`, 17.5 with recasts and 17.1 without. So they were not the loss that we had feared, and no gain showed. Runs with a change of plan had pauses of 285 to 370 ms, so `44f60b73` timed each change's pause, and
+rested 40 times as long. **We had cause and effect backwards:** a long stall brings on the recast. A forced change onto 25 fresh machines lost about 150 ms in all, and the rest was taken out again.
 
 ## The policies that we meant to delete
 

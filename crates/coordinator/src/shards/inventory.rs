@@ -45,13 +45,15 @@ impl Shards {
     }
 
     /// Tells the machines that ran some attempts to take them back. That need not wait for the log, since they can never commit.
+    ///
+    /// Rule: a machine that has yet to enter the epoch is not told. It has none of those attempts, and would never answer.
     pub fn announce_abort(
         &mut self,
         cx: &mut Context,
         abort: &Abort,
         machines: impl IntoIterator<Item = MachineId>,
     ) {
-        for machine in machines {
+        for machine in machines.into_iter().filter(|it| self.entered.get(it) == Some(&true)) {
             cx.members.relays.watch(machine);
             cx.command_at_once(machine, Command::Abort(Box::new(abort.clone())));
             *self.aborting.entry(machine).or_default() += 1;

@@ -174,6 +174,18 @@ fn no_epoch_abort_or_save_waits_for_a_laggard() {
 }
 
 #[test]
+fn a_machine_that_is_back_but_not_in_the_epoch_owes_no_answer_to_an_abort() {
+    let mut job = Job::new();
+    let (spared, (call, aborted)) = (job.launch(), job.launch());
+    job.world.plans = Some(Vec::new());
+    job.world.disconnect(OWN);
+    job.world.join(OWN);
+    job.world.send(&mut job.client, Request::Cancel(call));
+    assert!(job.world.has_aborted(aborted.key) && job.world.agents[OWN].last_abort.is_none());
+    job.commit(&spared);
+}
+
+#[test]
 fn a_shortage_or_a_passing_failure_counts_only_once_every_machine_of_the_part_has_had_it() {
     let transient = Failure { is_transient: true, ..Failure::new(NodeId(0), "out of reach") };
     for failure in [shortage(), transient] {
