@@ -22,10 +22,6 @@ const EVERY_BESIDE_A_BUCKET: Duration = Duration::from_secs(40);
 const NOTABLE_SHARE: f64 = 0.02;
 /// After a recast, none is begun for this many times as long as it took.
 const REST: u32 = 5;
-/// The pauses among this many commits after a plan has been recast are put down to that.
-const STEPS_OF_A_CHANGE: u32 = 64;
-/// Lateness is next followed after this many times as long as such a pause, so that pauses take half of the least that a recast must promise.
-const REST_FOR_A_PAUSE: u32 = 40;
 /// The most machines whose speeds a plan's explanation gives.
 const SLOW_MACHINES_LISTED: usize = 24;
 
@@ -78,11 +74,6 @@ pub(super) struct Recasts {
     /// When lateness may next be followed.
     due_at: Duration,
     futile: u32,
-    /// When the step last committed, and how many more of its commits belong to the last change of plan.
-    committed_at: Duration,
-    steps_of_change: u32,
-    /// About the longest time between two of its commits lately, apart from those.
-    longest_gap: Duration,
     penalty: Penalty,
 }
 
@@ -128,20 +119,8 @@ impl Recasts {
 
     pub fn end(&mut self, has_found_better: bool, now: Duration) {
         self.rested_at = now + (now - self.began) * REST;
-        self.steps_of_change = if has_found_better { STEPS_OF_A_CHANGE } else { self.steps_of_change };
         self.futile = if has_found_better { 0 } else { MOST_DOUBLINGS.min(self.futile + 1) };
         self.due_at = self.due_at.max(now + EVERY * (1 << self.futile));
-    }
-
-    /// Notes a commit on any of the step's plans.
-    pub fn note_commit(&mut self, launched: Duration, now: Duration) {
-        let gap = now - launched.max(std::mem::replace(&mut self.committed_at, now));
-        if let Some(left) = self.steps_of_change.checked_sub(1) {
-            self.steps_of_change = left;
-            self.due_at = self.due_at.max(now + gap.saturating_sub(self.longest_gap) * REST_FOR_A_PAUSE);
-        } else {
-            self.longest_gap = gap.max(self.longest_gap - self.longest_gap / (4 * STEPS_OF_A_CHANGE));
-        }
     }
 
     /// Notes that replicas which read from a bucket have changed tasks.
@@ -156,29 +135,5 @@ impl Recasts {
         } else {
             self.penalty = Penalty::default();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The first second at which lateness is followed again, if steps of 20 ms pause for so long at this one after a recast.
-    fn next_recast(paused_step: u32, pause_ms: u64) -> u64 {
-        let (mut recasts, usual) = (Recasts::default(), Duration::from_millis(20));
-        let mut now = usual;
-        recasts.note_commit(Duration::ZERO, now);
-        recasts.end(true, Duration::ZERO);
-        for step in 0..80 {
-            now += usual + Duration::from_millis(if step == paused_step { pause_ms } else { 0 });
-            recasts.note_commit(Duration::ZERO, now);
-        }
-        recasts.news = News::Lateness;
-        (0..).find(|&second| recasts.is_due(false, Duration::from_secs(second))).unwrap()
-    }
-
-    #[test]
-    fn a_plan_whose_changes_pause_its_steps_is_recast_less_often() {
-        assert_eq!([next_recast(20, 0), next_recast(20, 300), next_recast(70, 300)], [2, 13, 2]);
     }
 }

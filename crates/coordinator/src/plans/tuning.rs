@@ -253,7 +253,6 @@ impl Plans {
         cx.demand.note_step(plan, launched, cx.now);
         let (is_free, is_rested) = (can_trace && !self.is_reviewing, self.effort.is_rested(cx.now));
         let (step, entry) = ((self.id, fingerprint), self.entry(fingerprint));
-        entry.tuning.recasts.note_commit(launched, cx.now);
         let route = entry.route().filter(|route| route.plan == plan)?;
         let (most_in_flight, tuning) = (route.most_in_flight, &mut entry.tuning);
         if tuning.pace.plan != Some(plan) {
