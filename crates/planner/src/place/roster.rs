@@ -298,7 +298,13 @@ mod tests {
 
     /// The machines that a step of so many seconds does without, among so many with these lags.
     fn left(machines: u32, usual_seconds: f64, lag_ms: impl Fn(u32) -> u32) -> Vec<u32> {
-        let spec = TaskSpec { name: String::new(), kind: TaskKind::Compute, speed: 1.0, memory_bytes: 1 };
+        let spec = TaskSpec {
+            name: String::new(),
+            kind: TaskKind::Compute,
+            speed: 1.0,
+            memory_bytes: 1,
+            disk_bytes: 0,
+        };
         let task = |machine| Task {
             id: TaskId { machine: MachineId(machine), index: 0 },
             spec: spec.clone(),
