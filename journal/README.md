@@ -76,7 +76,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Waking a machine's tasks together](waking-tasks-together.md)
 - [What a process pays for waking cold](waking-cold.md), and [flat programs, a dense heap and pages that stay](flat-programs.md)
 - [Where it goes between real machines](main-job-on-real-links.md)
-- [Where the time goes on 60 machines](where-the-time-goes.md), and [overlap in a step of `dlrm`](overlap.md)
+- [Where the time goes on 60 machines](where-the-time-goes.md), [our own gap](own-gap.md), and [overlap in a step of `dlrm`](overlap.md)
 - [Saying afterwards why a step was slow](slow-steps.md), and [the gap between the engine and its own frames](gap-to-the-frames.md)
 - [A hot shard](a-hot-shard.md)
 - [Giving old rows' pages back](giving-old-rows-back.md)

@@ -30,8 +30,9 @@ const MACHINES_FOR_AN_IDLE_OWNER: usize = 4;
 pub(super) const FOR_AN_INCUMBENT: f64 = 0.5;
 /// With fewer parameter machines than this, all are given shards unless their hosts stall them far more than the rest.
 const FEWEST_HOLDERS_TO_CHOOSE_AMONG: usize = 32;
-/// That means this many times the median's lateness, and this many seconds. Such a machine takes three times as long over its work.
+/// That means this many times the median's lateness. Such a machine takes three times as long over its work.
 const STALLED_FACTOR: f64 = 4.0;
+/// It must also be this many seconds late.
 const STALLED_LATENESS: f64 = 1e-3;
 /// One in this many may then be given none.
 const HOLDERS_FOR_EACH_STALLED: usize = 5;
