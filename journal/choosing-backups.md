@@ -46,8 +46,24 @@ Backups repeated 19% of the work in the second row. Just after the last column, 
 
 - **With every machine at work, backups are worth 1.4 times.** On the steadiest half they gain nothing in the mean.
 - **Pairs lost** to 25 machines with no cover at all, though they were the prototype's best design. There they had spare owners. No search offers them.
-- **Owners on machines of their own** (`owners_on="idle"`) were our favourite: all replicas are covered, and the busiest link is forecast at 1.3 MB against 2.3. They tied once, with a better slowest 1% (31 ms against 40), and lost once. No search offers them either.
+- **Owners on machines of their own** (`owners_on="idle"`) were our favourite: all replicas are covered, and the busiest link is forecast at 1.3 MB against 2.3. They tied once, with a better slowest 1% (31 ms against 40), and lost once.
 - **Owners on the holders** would leave only ten machines uncovered. They were forecast at 34 ms against 19, and the striped exchange, which has the same machines on its chain, took 57. They are in `85885547`, and were taken out without a run.
+
+A later sitting had busy hosts, with a quarter of the median machine's time stolen. These are the three blocks of `23d4ea70`, and their mean:
+
+| | ms a step |
+|---|---|
+| All 50 with backups: 12 owners | 24, 43, 40: **34.6** |
+| 20 owners, which the search then took | 32, 62, 36: 41.5 |
+| 28 owners | 44, 51, 57: 50.5 |
+| The search's free choice: 13 machines, no backups | 14.5, 19.2, 35.3: 21.4 |
+| 25 machines, 16 of them owners, with backups | 18.5, 23.8, 25.3: 22.3 |
+| 25 with backups, and 12 owners that have no replicas | 18.4, 16.1, 18.8: **17.7** |
+
+In one record, **the last gradient at an owner came from another owner's own replicas in 65% of steps.** No measure shows that, since owners are the steadiest. Two rules follow from it, and neither had been timed as a default when this was written.
+
+- With backups, the search for the number of owners multiplies its score by one plus the share of machines that have none. The main job then has 14 owners.
+- Where a free plan would leave machines out, a quarter of all become owners with no replicas, unless that is forecast 15% slower. That design has lost one turn, tied one and won one, and had the shorter tail in the last two. The 15% is a judgement, and no fit.
 
 ## The forecast
 

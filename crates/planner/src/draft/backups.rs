@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use stepwise_graph::GraphError;
-use stepwise_program::{Choices, Cover};
+use stepwise_program::{Choices, Cover, OwnersOn};
 
 use super::{Draft, Drafter, Placed};
 use crate::cover;
@@ -17,7 +17,9 @@ impl Drafter<'_> {
     /// The draft has none yet, whatever its choices say.
     pub(super) fn add_backups(&self, placed: &Placed, mut draft: Draft) -> Result<Draft, GraphError> {
         let (asked, placement) = (self.request.placer.exchange(), &placed.placement);
-        let is_open = !self.is_repair && asked.is_some_and(|it| it.cover.is_none());
+        // Owners are given machines of their own so that every replica has a backup.
+        let is_apart = draft.choices.owners_on == OwnersOn::Idle && draft.choices.cover == Cover::Backups;
+        let is_open = !self.is_repair && !is_apart && asked.is_some_and(|it| it.cover.is_none());
         let is_suited = placement.distinct_spreads().any(|spread| {
             MACHINES_WITH_BACKUPS.contains(&BTreeSet::from_iter(spread.iter().map(|task| task.machine)).len())
         });
@@ -34,7 +36,7 @@ impl Drafter<'_> {
         // Unasked, it takes no further machines. Those are the least steady, and a plan that brings them in starts with a pause.
         let is_asked_for = asked.is_none_or(|it| it.cover.is_some());
         let most_machines = asked.and_then(|it| it.machines).map_or(usize::MAX, |it| it as usize);
-        let most_machines = if is_asked_for { most_machines } else { 0 };
+        let most_machines = if is_asked_for || is_apart { most_machines } else { 0 };
         let (parts, setting) = (
             cover::find_parts(&draft.net, placement.root, is_asked_for),
             (self.flow, self.cluster, placement),

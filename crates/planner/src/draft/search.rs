@@ -1,11 +1,13 @@
 //! Chooses the settings of a step's exchange, and how many machines its replicas use, by the forecasts of drafts.
 
+use std::collections::BTreeSet;
+
 use stepwise_graph::GraphError;
 use stepwise_program::{Choices, Cover, Exchange, ExchangeForm, OwnersOn, Placer};
 
 use super::{Draft, Drafter, Placed};
 use crate::lower::{Breadth, Ownable};
-use crate::place::Placement;
+use crate::place::{Placement, usual_idle_owners};
 use crate::rng::Rng;
 use crate::{Costs, Forecast, Model, Precedent};
 
@@ -21,6 +23,11 @@ const WORTH_NESTING: f64 = 0.65;
 const BULKY_SECONDS: f64 = 0.05;
 /// Replicas go on more machines only if that should cut a step to this share.
 const WORTH_MORE_MACHINES: f64 = 0.95;
+/// Owners get machines of their own unless a step should then take over this many times as long. A forecast goes by the last few
+/// seconds' stalls, and that design loses less to the next ones.
+const WORTH_OWNERS_APART: f64 = 1.15;
+/// They do only if there are then this many.
+const FEWEST_OWNERS_APART: usize = 8;
 /// Tables' rows have owners at first only if they are this share of all that owners could take. Those need later steps' ids, and so
 /// keep several of the steps in flight from running.
 const LEAST_SHARE_OF_ROWS: f64 = 0.125;
@@ -42,6 +49,7 @@ impl Drafter<'_> {
         placed: Placed,
         precedent: Option<&Precedent>,
     ) -> Result<(Placed, Draft, Option<Judgement>), GraphError> {
+        let even = precedent.is_none().then(|| placed.placement.clone());
         let (widths, is_searched) = match self.given(&placed, precedent) {
             Ok(choices) => (vec![(choices, placed)], false),
             Err(asked) => (self.candidates(placed, asked), asked.form.is_none() && asked.owners.is_none()),
@@ -63,18 +71,53 @@ impl Drafter<'_> {
         match best.expect("there is a placement")? {
             (placed, draft, Some(judgement)) if is_searched && !self.request.costs.is_hasty => {
                 let (draft, judgement) = self.refine(&placed, (draft, judgement));
+                let apart =
+                    even.and_then(|even| self.with_owners_apart(even, &placed, (&draft, &judgement.1)));
+                let (placed, (draft, judgement)) = apart.unwrap_or((placed, (draft, judgement)));
                 Ok((placed, draft, Some(judgement)))
             }
             best => Ok(best),
         }
     }
 
+    /// In place of a flat exchange that leaves machines out for their stalls, one in which the steadiest only own, and every replica has a backup.
+    fn with_owners_apart(
+        &self,
+        even: Placement,
+        packed: &Placed,
+        (draft, forecast): (&Draft, &Forecast),
+    ) -> Option<(Placed, (Draft, Judgement))> {
+        let (flow, cluster, costs) = (self.flow, self.cluster, self.request.costs);
+        let [all, left_out] = [&even, &packed.placement].map(|it| it.idle_machines(cluster, costs).len());
+        let owners = usual_idle_owners(cluster);
+        let is_offered = self.request.placer.exchange() == Some(Exchange::default())
+            && draft.choices.form == ExchangeForm::Flat
+            && left_out > all
+            && owners >= FEWEST_OWNERS_APART
+            && costs.measures.iter().any(|it| it.lateness > 0.0);
+        let (owners, owners_on, cover) = (Some(owners as u32), OwnersOn::Idle, Cover::Backups);
+        let choices = is_offered.then_some(Choices { owners, owners_on, cover, ..draft.choices })?;
+        let placement = even.within(None, choices, None, flow, cluster);
+        let placed =
+            Placed { ownable: Ownable::find(flow, &placement), placement, standbys: packed.standbys.clone() };
+        let (draft, judgement) = self.judge(&placed, choices).ok()?;
+        let is_worth_it = avoidable(&judgement.1) <= WORTH_OWNERS_APART * avoidable(forecast);
+        (is_worth_it && !draft.backups.is_empty()).then_some((placed, (draft, judgement)))
+    }
+
     /// Tries fewer owners and more, for as long as that gains. Relays for their rows are not tried, though they save frames: forecasts
     /// are too kind to a further hop.
     fn refine(&self, placed: &Placed, mut best: (Draft, Judgement)) -> (Draft, Judgement) {
         let framing = |draft: &Draft| draft.frames_a_machine() * self.request.costs.link_frame_seconds;
-        let score =
-            |(draft, (_, forecast)): &(Draft, Judgement)| forecast.seconds + FRAME_PENALTY * framing(draft);
+        // An owner's own replicas have no backup, and are then most often the last. The measures of such steady machines do not show that.
+        let machines = placed.placement.distinct_spreads().flatten().map(|task| task.machine);
+        let machines = BTreeSet::from_iter(machines).len() as f64;
+        let has_backups = !best.0.backups.is_empty();
+        let score = |(draft, (_, forecast)): &(Draft, Judgement)| {
+            let exposure =
+                if has_backups { (1.0 - draft.backups.len() as f64 / machines).max(0.0) } else { 0.0 };
+            (forecast.seconds + FRAME_PENALTY * framing(draft)) * (1.0 + exposure)
+        };
         let has_a_choice = matches!(best.0.choices.form, ExchangeForm::Flat | ExchangeForm::Nested)
             && framing(&best.0) > LEAST_SHARE_OF_FRAMES * best.1.1.seconds;
         let mut untried = if has_a_choice { vec![1, -1] } else { Vec::new() };
@@ -239,5 +282,10 @@ impl Drafter<'_> {
 }
 
 fn is_worth_more_machines(wider: &Forecast, known: &Forecast) -> bool {
-    wider.seconds - wider.holders_lateness <= WORTH_MORE_MACHINES * (known.seconds - known.holders_lateness)
+    avoidable(wider) <= WORTH_MORE_MACHINES * avoidable(known)
+}
+
+/// A step's time without the holders' lateness, which is the same on any machines.
+fn avoidable(forecast: &Forecast) -> f64 {
+    forecast.seconds - forecast.holders_lateness
 }

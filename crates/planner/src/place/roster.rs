@@ -88,12 +88,11 @@ impl Placement {
         flow: &Flow,
         cluster: &Cluster,
     ) -> Self {
-        let computing =
-            cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare);
-        let (asked, mut others) = (machines.map_or(usize::MAX, |it| it as usize), machines_of(computing));
+        let (asked, mut others) =
+            (machines.map_or(usize::MAX, |it| it as usize), computing_machines(cluster));
         if owners_on == OwnersOn::Idle {
             others.sort_by_key(|&machine| flow.costs.unsteadiness(machine).to_bits());
-            let count = owners.map_or(others.len() / MACHINES_FOR_AN_IDLE_OWNER, |it| it as usize);
+            let count = owners.map_or(usual_idle_owners(cluster), |it| it as usize);
             self.set_aside = others.drain(..count.min(others.len() / 2)).collect();
         }
         let most = match (cover, owners_on) {
@@ -120,9 +119,7 @@ impl Placement {
     pub fn idle_machines(&self, cluster: &Cluster, costs: &Costs) -> Vec<MachineId> {
         let used = self.distinct_spreads().flatten().chain(self.homes.iter().flatten());
         let used = BTreeSet::from_iter(used.map(|task| task.machine));
-        let computing =
-            cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare);
-        let mut idle = machines_of(computing);
+        let mut idle = computing_machines(cluster);
         idle.retain(|&machine| !used.contains(&machine) && !costs.measure(machine).is_late());
         idle.sort_by_key(|&machine| costs.unsteadiness(machine).to_bits());
         idle
@@ -227,6 +224,15 @@ fn pack(
     let seats = Vec::from_iter((0..replicas.div_ceil(each)).map(&mut incumbent));
     let seated = seats.into_iter().map(|seat| seat.or_else(|| crews.pop()).expect("there are enough"));
     seated.flat_map(|crew| crew.tasks_for(each)).take(replicas).collect()
+}
+
+/// How many machines are set aside for owners, unless that is given.
+pub(crate) fn usual_idle_owners(cluster: &Cluster) -> usize {
+    computing_machines(cluster).len() / MACHINES_FOR_AN_IDLE_OWNER
+}
+
+fn computing_machines(cluster: &Cluster) -> Vec<MachineId> {
+    machines_of(cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare))
 }
 
 fn count_machines(spread: &[TaskId]) -> usize {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::{Pure, Step};
 use stepwise_planner::{Cluster, Costs, Plan, Request};
 use stepwise_program::{
-    Action, Backup, Cover, Exchange, ExchangeForm, Homes, Instruction, MachineId, MachinePlan, Place, Placer,
-    Repeats, TaskId,
+    Action, Backup, Cover, Exchange, ExchangeForm, Homes, Instruction, MachineId, MachinePlan, OwnersOn,
+    Place, Placer, Repeats, TaskId,
 };
 
 use crate::equivalence::{odd_costs, seeds};
@@ -19,6 +19,15 @@ use crate::shape::between_hosts;
 use crate::sketch::Sketch;
 use crate::validate::instructions;
 use crate::{cluster, late, plan_with};
+
+/// The default placer, except that owners never have machines of their own.
+pub const OWNERS_WITH_REPLICAS: Placer = Placer::Exchange(Exchange {
+    form: None,
+    owners: None,
+    owners_on: Some(OwnersOn::Replicas),
+    machines: None,
+    cover: None,
+});
 
 pub fn table(plan: &Plan) -> &Repeats {
     &plan.machines[&plan.root].repeats
@@ -188,6 +197,13 @@ fn backups_are_chosen_where_machines_stall_and_fewer_machines_where_allowed_howe
             let is_covered = |machine| table(plan).backups_of(MachineId(machine)).count() == 1;
             assert!((14..60).step_by(5).all(is_covered), "{}", plan.description);
         }
+        assert!(table(&wide).backups.len() >= 36, "{}", wide.description);
+        let (recast, _) = stepwise_planner::recast(&request(Placer::Cost), &free.precedent).unwrap();
+        for plan in [&free, &recast] {
+            let owners = plan.machines.keys().filter(|&&machine| machine.0 >= 10 && owns(plan, machine));
+            assert_eq!((owners.count(), table(plan).backups.len()), (12, 25), "{}", plan.description);
+        }
+        assert!(recast.machines == free.machines, "the same measures move nothing");
         let machines = BTreeSet::from_iter(free.precedent.spreads[0].1.iter().map(|task| task.machine));
         assert_eq!(machines.len(), 25, "{}", free.description);
     }

@@ -7,6 +7,7 @@ use stepwise_graph::serial::Interpreter;
 use stepwise_planner::{Cluster, Costs, Measure, Plan, Request, recast};
 use stepwise_program::{Homes, MachineId, Placer, TaskId};
 
+use crate::backups::OWNERS_WITH_REPLICAS;
 use crate::equivalence::seeds;
 use crate::models::Ranker;
 use crate::random_graph::{Rng, random_feeds, random_step};
@@ -85,7 +86,7 @@ fn a_recast_swaps_only_the_machines_that_have_become_far_later_than_idle_ones() 
         ..between_hosts()
     };
     let at_first = |machine| if machine < 35 { 0.1 } else { 1.0 };
-    let old = plan_with(step, cluster, Placer::Cost, &costs(&at_first)).unwrap();
+    let old = plan_with(step, cluster, OWNERS_WITH_REPLICAS, &costs(&at_first)).unwrap();
     assert!(shares(&old.0).into_keys().eq(10..35));
     let later = costs(&|machine| match machine {
         17 => 5.0,
@@ -93,7 +94,7 @@ fn a_recast_swaps_only_the_machines_that_have_become_far_later_than_idle_ones() 
         40 | 41 => 0.2,
         _ => at_first(machine),
     });
-    let (new, _) = recast_with(step, cluster, Placer::Cost, &later, &old);
+    let (new, _) = recast_with(step, cluster, OWNERS_WITH_REPLICAS, &later, &old);
     assert!(!new.machines.contains_key(&MachineId(17)) && new.machines.len() == old.0.machines.len());
     assert_eq!(moved(&old.0, &new), 16);
     assert!(new.forecast.seconds < 0.9 * old.0.model.forecast(cluster, &later).seconds);

@@ -11,6 +11,7 @@ use stepwise_planner::{Cluster, Costs, Plan, Request};
 use stepwise_program::{Action, ExchangeForm, Instruction, MachineId, Place, Placer, Program};
 use stepwise_tensor::{DType, Tensor};
 
+use crate::backups::OWNERS_WITH_REPLICAS;
 use crate::models::Ranker;
 use crate::runner::Runner;
 use crate::sketch::Sketch;
@@ -462,7 +463,7 @@ fn light_replicas_leave_most_of_a_thousand_machines_out_and_heavy_ones_do_not() 
 #[test]
 fn replicas_go_on_the_machines_whose_hosts_steal_least_and_a_repair_leaves_them_there() {
     let (step, cluster, costs) = (&Ranker::FULL.step(), &cluster(80, 400, 8), &on_crowded_hosts(4));
-    let (plan, homes) = plan_with(step, cluster, Placer::Cost, costs).unwrap();
+    let (plan, homes) = plan_with(step, cluster, OWNERS_WITH_REPLICAS, costs).unwrap();
     let (used, idle): (Vec<_>, Vec<_>) = (10..60).partition(|&id| plan.machines.contains_key(&MachineId(id)));
     let share = |&id: &u32| stolen_share(id);
     assert!(used.len() == 25 && used.iter().all(|it| idle.iter().all(|other| share(it) <= share(other))));
@@ -472,7 +473,7 @@ fn replicas_go_on_the_machines_whose_hosts_steal_least_and_a_repair_leaves_them_
         cluster,
         homes,
         standbys: &[],
-        placer: Placer::Cost,
+        placer: OWNERS_WITH_REPLICAS,
         costs,
         memory_limit: &Default::default(),
     };
