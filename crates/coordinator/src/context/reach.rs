@@ -171,13 +171,15 @@ impl Context {
         for (machine, entry) in self.machines() {
             for (index, spec) in (0..).zip(&entry.tasks) {
                 let id = TaskId { machine, index };
+                // New shards would only have to leave a machine that keeps stalling.
+                let is_held_back = reserve.contains(&machine)
+                    || self.is_for_shards(id) && self.health.keeps_stalling(machine);
                 tasks.push(Task {
                     id,
                     spec: spec.clone(),
                     used_bytes: used.get(&id).copied().unwrap_or(0),
                     load: 0.0,
-                    spare: self.is_draining(machine)
-                        || (reserve.contains(&machine) && !used.contains_key(&id)),
+                    spare: self.is_draining(machine) || (is_held_back && !used.contains_key(&id)),
                 });
             }
         }

@@ -1,10 +1,13 @@
 //! Hosts that stall, and when a remedy pays.
 
+use stepwise_program::Placer;
+use stepwise_protocol::client::{CompiledId, Request};
 use stepwise_protocol::coverage::{Probe, take_hits};
+use stepwise_tensor::Tensor;
 
 use super::health::{avoided, holders, millis};
 use super::remedies::Job;
-use super::world::{COMPUTE, seconds};
+use super::world::{COMPUTE, adding_with_copies, seconds};
 
 /// A job on so many machines, and one that holds its shards.
 fn job_on(machines: usize, copies: u32) -> (Job, usize) {
@@ -41,6 +44,11 @@ fn shards_leave_a_host_that_goes_on_stalling_and_stay_through_a_short_spell() {
         assert!(!holds(&job, holder) && !is_any_avoided(&mut job));
         job.run_calmly(1000, 50);
         assert!(!holds(&job, holder));
+        for id in 1..=8 {
+            let step = adding_with_copies(&format!("new-{id}"), Tensor::scalar(0i64), 4, copies);
+            job.world.send(&mut job.client, Request::Compile(CompiledId(id), step.into(), Placer::Wide));
+        }
+        assert!(holders(&job.world).len() == 18 && !holds(&job, holder));
     }
 }
 
