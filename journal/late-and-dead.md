@@ -50,7 +50,9 @@ Two more seeds failed only because the family mixed crashes with a store that is
 ## Holders, which nothing covers
 
 Once compute machines were covered, two of ten real parameter machines set the pace: 27.2 ms a step with them and 19.7 without. Their wakes were 0.5 to 1.1 ms late against a median of 0.02, for minutes. That makes no straggler, and no step 40% slower than usual.
-`health/stalling` now adds up what such a machine costs, and moves its shards once that equals the cost of the move. Its constants are reasoned from that one sitting. It has scripted tests and runs in the simulator, and **has not been timed.**
+`health/stalling` now adds up what such a machine costs, and moves its shards once that equals the cost of the move. Its constants are reasoned from that one sitting. 
+**No gain has been shown.** In one real run of 55 s on busy hosts it left two holders, in 3 and 10 s, and a levelling followed. Each of the three cost two epochs. Steps took 30 ms before, about 45 meanwhile and 31 after, with no run beside it to say what they
+would have taken. Each later workspace then put shards on those machines and moved them at once, so new variables now keep off them.
 
 A holder that *was* a straggler kept its shards in three ways, and each is mended.
 
