@@ -165,13 +165,6 @@ impl Agent {
 
     /// What it wants done, in order.
     pub fn outputs(&mut self) -> Vec<AgentOutput> {
-        let turns = self.backups.take_turns();
-        if !turns.is_empty() {
-            self.outputs.sort_by_cached_key(|output| match output {
-                AgentOutput::Peer(peer, _) => turns.get(peer).copied().unwrap_or_default(),
-                _ => backups::Turn::Usual,
-            });
-        }
         std::mem::take(&mut self.outputs)
     }
 

@@ -51,17 +51,6 @@ pub(super) enum Order {
     Report(Report),
 }
 
-/// When a machine's frames leave, among those that are made together. They may take milliseconds in all.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Turn {
-    /// It has a guest's work to do beside its own.
-    First,
-    #[default]
-    Usual,
-    /// A backup is doing its work.
-    Last,
-}
-
 /// What has come for a step before its launch.
 pub(super) enum Early {
     Transfer(MachineId, Transfer),
@@ -118,8 +107,6 @@ pub(super) struct Backups {
     /// When each fan-in that has its quorum will find the rest late.
     deadlines: BTreeMap<(StepKey, Seat, u32), i64>,
     orders: VecDeque<Order>,
-    /// The machines whose frames should go before or after the others that are about to leave.
-    turns: BTreeMap<MachineId, Turn>,
 }
 
 impl Backups {
@@ -166,10 +153,6 @@ impl Backups {
         self.steps.get(&key).map(|step| step.launch.plan)
     }
 
-    pub fn take_turns(&mut self) -> BTreeMap<MachineId, Turn> {
-        std::mem::take(&mut self.turns)
-    }
-
     pub fn take_order(&mut self) -> Option<Order> {
         self.orders.pop_front()
     }
@@ -207,15 +190,6 @@ impl Backups {
         self.orders.extend(is_present(&step.launch, part).then(|| to(part, Seat::OWN)));
         let awake = hosts.of(part).iter().filter(|&&id| step.is_awake(id, hosts));
         self.orders.extend(awake.map(|&id| hosts.get(id)).map(|(backup, seat)| to(backup.host, seat)));
-        let bits = transfer.key.ticket.0 / 32;
-        for &id in hosts.of(part).iter().filter(|id| step.woken.contains(id)) {
-            if bits & 1 == 1 {
-                self.turns.insert(hosts.get(id).0.host, Turn::First);
-            }
-            if bits & 2 == 2 {
-                self.turns.entry(part).or_insert(Turn::Last);
-            }
-        }
         if step.next_asleep(part, hosts).is_some() {
             step.kept.push((part, transfer));
         }
@@ -253,10 +227,7 @@ impl Backups {
         if let Some(fan_in) = news.opened {
             let is_before = |step: &Step| step.launch.plan == plan && step.arrivals[0].lacks_any();
             let lead = self.steps.range(..key).filter(|(_, step)| is_before(step)).count();
-            self.deadlines.insert(
-                (key, seat, fan_in),
-                now + patience.after_quorum(lead) / if (key.ticket.0 / 32) & 4 == 4 { 2 } else { 1 },
-            );
+            self.deadlines.insert((key, seat, fan_in), now + patience.after_quorum(lead));
         }
         if let Some(part) = news.relieved {
             patience.note_alarm(from != part);
