@@ -1,6 +1,6 @@
 //! Which hosts have sent each of a step's transfers, and whether they sent the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 
 use stepwise_program::{EdgeId, MachineId, Program};
@@ -21,6 +21,8 @@ pub(super) struct Inlets {
     fan_ins: Vec<FanIn>,
     /// The parts with backups that send to it, ascending.
     pub parts: Vec<MachineId>,
+    /// How many parts send to its fan-ins, with backups or without.
+    pub senders: usize,
 }
 
 /// Receives that one instruction gathers, and that should therefore come at about the same time.
@@ -63,6 +65,7 @@ impl Inlets {
         inlets.parts = remote.into_iter().filter(is_backed).map(|edge| senders[edge.index()]).collect();
         inlets.parts.sort_unstable();
         inlets.parts.dedup();
+        inlets.senders = BTreeSet::from_iter(inlets.receives.iter().flatten().map(|(part, _)| part)).len();
         inlets
     }
 

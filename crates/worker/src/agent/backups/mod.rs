@@ -34,9 +34,7 @@ const STEPS_WITH_DIGESTS: usize = 64;
 
 /// A backup is woken for the step in which its part is late, and for as many after it as make this number.
 const STEPS_AT_FIRST: usize = 2;
-/// One that has been quicker than a late machine stays awake for this many steps, since such a machine tends to be late again.
-const STEPS_AFTER_WINNING: usize = 16;
-/// It is kept awake for at least this many more at a time, since its host must tell every sender.
+/// One that has won is kept awake for at least this many more at a time, since its host must tell every sender.
 const STEPS_TOGETHER: usize = 3;
 
 /// What the agent is to do.
@@ -304,9 +302,9 @@ impl Backups {
 
     /// Notes which host has filled a receive that was late. If that is a backup's, it stays awake.
     fn keep_awake(&mut self, key: StepKey, part: MachineId, host: MachineId) {
-        let hosts = &self.covers[&self.steps[&key].launch.plan].hosts;
+        let Cover { hosts, patience, .. } = &self.covers[&self.steps[&key].launch.plan];
         let Some(&id) = hosts.of(part).iter().find(|&&id| hosts.get(id).0.host == host) else { return };
-        let keys = self.steps_asleep(id, key, STEPS_AFTER_WINNING);
+        let keys = self.steps_asleep(id, key, patience.steps_awake());
         if keys.len() >= STEPS_TOGETHER || !self.steps_asleep(id, key, STEPS_TOGETHER).is_empty() {
             self.wake(id, keys, true);
         }
@@ -367,9 +365,8 @@ impl Backups {
                 self.covers.get_mut(&launch.plan).expect("its steps go with it");
             if !inlets[0].parts.is_empty() && !arrivals[0].lacks_any() {
                 let is_sender = |id: &&BackupId| inlets[0].parts.contains(&hosts.get(**id).0.part);
-                patience.note_repeated(
-                    woken.iter().filter(is_sender).count() as f64 / inlets[0].parts.len() as f64,
-                );
+                patience
+                    .note_repeated(woken.iter().filter(is_sender).count() as f64 / inlets[0].senders as f64);
                 let replaced = arrivals[0].statuses(&inlets[0]).filter(|it| it.first != Some(it.part));
                 let replaced = BTreeSet::from_iter(replaced.map(|status| status.part));
                 for &part in &inlets[0].parts {

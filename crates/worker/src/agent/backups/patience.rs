@@ -1,16 +1,22 @@
-//! How long a receiver waits for a part before it wakes a backup. Only speed depends on this.
+//! How long a receiver waits for a part before it wakes a backup, and how long that stays awake. Only speed depends on this.
 //!
 //! All times are in nanoseconds.
 
 /// A receiver at first waits this share of the usual time between steps for the last parts of a fan-in.
 const PATIENCE_SHARE: f64 = 0.25;
-/// It waits longer while backups are woken for more than this share of its senders' steps.
-const MOST_REPEATED: f64 = 0.2;
+/// It grows thrifty while backups are woken for more than this share of all its senders' steps.
+const MOST_REPEATED: f64 = 0.22;
+/// Thrift divides the steps that a backup stays awake for, and its root multiplies patience. This is the most.
+const MOST_THRIFT: f64 = 32.0;
+/// A backup that has been quicker than a late machine stays awake for up to this many steps, since such a machine tends to be late again.
+const MOST_STEPS_AWAKE: f64 = 16.0;
+/// It stays awake for at least this many, so that its guest's ids leave in time.
+const LEAST_STEPS_AWAKE: f64 = 4.0;
 /// A receiver waits at least this long for the last parts of a fan-in.
 const LEAST_PATIENCE: f64 = 1e6;
 /// The least that patience is multiplied by, while backups win.
 const LEAST_CAUTION: f64 = 0.5;
-/// The most, while they lose or too much work is repeated.
+/// The most, while they lose.
 const MOST_CAUTION: f64 = 8.0;
 /// What each overdue receive that a part's own machine fills adds to caution, as a share of it.
 const FALSE_ALARM: f64 = 0.04;
@@ -28,13 +34,14 @@ pub(super) struct Patience {
     latency: f64,
     last_ended: i64,
     caution: f64,
+    thrift: f64,
     /// The share of its senders that have lately had backups woken.
     repeated: f64,
 }
 
 impl Default for Patience {
     fn default() -> Self {
-        Self { period: 0.0, latency: 0.0, last_ended: i64::MIN, caution: 1.0, repeated: 0.0 }
+        Self { period: 0.0, latency: 0.0, last_ended: i64::MIN, caution: 1.0, thrift: 1.0, repeated: 0.0 }
     }
 }
 
@@ -50,23 +57,21 @@ impl Patience {
         self.last_ended = now;
     }
 
-    /// Notes for what share of its senders a step had woken backups. Every receiver hears of those, so all grow cautious together.
+    /// Notes for what share of its senders a step had woken backups. Every receiver hears of those, so all grow thrifty together.
     pub fn note_repeated(&mut self, share: f64) {
         self.repeated += (share - self.repeated) / STEPS_REMEMBERED;
-        self.grow_cautious(1.0 + (self.repeated - MOST_REPEATED).max(0.0) / 4.0);
+        self.thrift = (self.thrift * (1.0 + (self.repeated - MOST_REPEATED) / 4.0)).clamp(1.0, MOST_THRIFT);
     }
 
     /// Notes whether it was a backup that filled an overdue receive. Where machines are only busy and never stall, few do.
     pub fn note_alarm(&mut self, has_backup_won: bool) {
-        self.grow_cautious((1.0 + FALSE_ALARM).powi(if has_backup_won {
-            -FALSE_ALARMS_FOR_A_WIN
-        } else {
-            1
-        }));
+        let factor = (1.0 + FALSE_ALARM).powi(if has_backup_won { -FALSE_ALARMS_FOR_A_WIN } else { 1 });
+        self.caution = (self.caution * factor).clamp(LEAST_CAUTION, MOST_CAUTION);
     }
 
-    fn grow_cautious(&mut self, factor: f64) {
-        self.caution = (self.caution * factor).clamp(LEAST_CAUTION, MOST_CAUTION);
+    /// For how many steps a backup stays awake once it has won.
+    pub fn steps_awake(&self) -> usize {
+        (MOST_STEPS_AWAKE / self.thrift).max(LEAST_STEPS_AWAKE) as usize
     }
 
     /// From waking one of a part's backups to waking the next.
@@ -76,11 +81,47 @@ impl Patience {
 
     /// From a fan-in's quorum, in a step that so many others must end before. Its transfers have that many more steps to spare.
     pub fn after_quorum(&self, lead: usize) -> i64 {
-        ((self.period * PATIENCE_SHARE * self.caution).max(LEAST_PATIENCE) * (1 + lead) as f64) as i64
+        let patience = (self.period * PATIENCE_SHARE * self.caution).max(LEAST_PATIENCE) * self.thrift.sqrt();
+        (patience * (1 + lead) as f64) as i64
     }
 
     /// From a step's launch, whatever has come.
     pub fn after_launch(&self) -> i64 {
         (LONGEST_WAIT + 3.0 * self.latency) as i64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn steady() -> Patience {
+        let mut patience = Patience::default();
+        (1..100).for_each(|step| patience.note_end(0, step * 20_000_000));
+        patience
+    }
+
+    #[test]
+    fn backups_are_woken_less_while_too_much_is_repeated_and_as_before_once_it_is_not() {
+        let (mut patience, usual) = (steady(), steady());
+        (0..200).for_each(|_| patience.note_repeated(0.4));
+        assert!(
+            patience.steps_awake() < usual.steps_awake() && patience.after_quorum(0) > usual.after_quorum(0)
+        );
+        (0..400).for_each(|_| patience.note_repeated(0.1));
+        assert_eq!(
+            (patience.steps_awake(), patience.after_quorum(0)),
+            (usual.steps_awake(), usual.after_quorum(0))
+        );
+    }
+
+    #[test]
+    fn patience_grows_unless_a_quarter_of_the_backups_win() {
+        let after = |one_in: u32| {
+            let mut patience = steady();
+            (0..80).for_each(|alarm| patience.note_alarm(alarm % one_in == 0));
+            patience.after_quorum(0)
+        };
+        assert!(after(2) < steady().after_quorum(0) && steady().after_quorum(0) < after(8));
     }
 }
