@@ -56,7 +56,23 @@ Real machines' noise is 10 to 15% a run, which hides any choice here. So we play
 - **Staying awake is most of the gain,** since stalls come in bursts. Credit that adds up gains nothing over starting the count again.
 - **Spare owners gain 2% once the owners are the steadiest machines,** and the prototype's gained 4% on real ones (16.3 against 16.9 ms). We did not build them. That holds only while owners are chosen again as soon as one turns bad.
 - The first build (`8ddfad82`) stayed awake for 6 steps after every late one. On a busy box, machines are often late without stalling, and it repeated enough to cost 6% when all was calm. With two stalling holders, a striped exchange repeated half of its work.
-  **Now a backup is woken for two steps, and stays for 16 only if it has won.** The model gives the same pace for the same work repeated. Each false alarm lengthens the wait by 4%, each win shortens it by three times that, and so it settles where a quarter of the wakes win.
+  **Now a backup is woken for two steps, and stays for 16 only if it has won.** The model gives the same pace for the same work repeated.
+
+Two things then adapt. *Caution* lengthens the wait by 4% for each false alarm, and a win undoes six of those. *Thrift* grows while over 22% of all the work is repeated. Both were wrong at first (`23d4ea70`): a win undid only three,
+and the budget was a fifth of the covered machines' work, kept only by waiting longer. Real machines with a quarter of their time stolen then took 34 ms a step, so we gave the model heavier stalls, and the rules themselves.
+
+| ms a step in the model, and work repeated | The recorded stalls | Twice as many | A quarter of the time |
+|---|--:|--:|--:|
+| No backups | 32.8 | 42.4 | 55.0 |
+| `23d4ea70` | 15.7, 8% | 26.4, 13% | 44.4, 10% |
+| Thrift mostly shortens the time awake, within 22% of all the work | 15.7, 8% | 22.5, 21% | 32.9, 23% |
+| **And a win undoes six false alarms** | 13.3, 18% | 21.9, 22% | |
+| Or twenty | 13.3, 19% | 21.9, 23% | |
+
+These constants rest on the model, and have not been compared on real machines.
+
+An owner's frames take milliseconds to leave, so we also tried writing first to the hosts of awake guests, and last to the machines that they stand in for (the commit "Try writing to the hosts of awake guests first").
+Settings alternated every 32 tickets within one run of 1,612 steps on real machines, and the two changes cost 5.7 and 2.3%, each ± 3.7. That run had seven epochs, which start tickets afresh, so it may show nothing at all. We took them out.
 
 An agent on a crowded host sleeps on the last sender of each fan-in. It now also listens to that part's awake backups, and for no longer than its patience, or it would never see a quorum. One that is running a guest hears everyone.
 

@@ -21,7 +21,7 @@ const MOST_CAUTION: f64 = 8.0;
 /// What each overdue receive that a part's own machine fills adds to caution, as a share of it.
 const FALSE_ALARM: f64 = 0.04;
 /// So many of those are undone by one that a backup fills.
-const FALSE_ALARMS_FOR_A_WIN: i32 = 3;
+const FALSE_ALARMS_FOR_A_WIN: i32 = 6;
 /// A part that has sent nothing to compare it with is late once its step has taken this long, and three times the usual.
 const LONGEST_WAIT: f64 = 5e8;
 /// The usual times follow about this many steps.
@@ -116,12 +116,12 @@ mod tests {
     }
 
     #[test]
-    fn patience_grows_unless_a_quarter_of_the_backups_win() {
+    fn patience_grows_unless_one_backup_in_seven_wins() {
         let after = |one_in: u32| {
             let mut patience = steady();
             (0..80).for_each(|alarm| patience.note_alarm(alarm % one_in == 0));
             patience.after_quorum(0)
         };
-        assert!(after(2) < steady().after_quorum(0) && steady().after_quorum(0) < after(8));
+        assert!(after(5) < steady().after_quorum(0) && steady().after_quorum(0) < after(10));
     }
 }
