@@ -69,7 +69,8 @@ and the budget was a fifth of the covered machines' work, kept only by waiting l
 | **And a win undoes six false alarms** | 13.3, 18% | 21.9, 22% | |
 | Or twenty | 13.3, 19% | 21.9, 23% | |
 
-These constants rest on the model, and have not been compared on real machines.
+These constants rest on the model, and have not been compared on real machines. On one box, with 16 compute machines, the last rules repeated 3 to 5% of the work when all was calm,
+and 26 to 28% while each agent was frozen for a quarter of the time. So the budget is an aim, and no limit.
 
 An owner's frames take milliseconds to leave, so we also tried writing first to the hosts of awake guests, and last to the machines that they stand in for (the commit "Try writing to the hosts of awake guests first").
 Settings alternated every 32 tickets within one run of 1,612 steps on real machines, and the two changes cost 5.7 and 2.3%, each ± 3.7. That run had seven epochs, which start tickets afresh, so it may show nothing at all. We took them out.
