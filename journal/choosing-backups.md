@@ -76,6 +76,9 @@ Backups also cost 4% of a step. They are chosen if the gain is larger, by the ch
    two such holders cost 8 ms.
 2. We had only capped the loss at half a step, and taken shorter stalls to gain nothing. With a forecast step of 35 ms that left no gain at all. Backups in fact removed about 60% of what 50 machines lose beside 25. That is one figure from one sitting.
 
+A third showed on one box, where the default sometimes never took backups. We had taken the chance that a host is late too as its lateness over the step's time, which is 1 for a step that is shorter than the stalls. It now goes by the lateness alone.
+That cause is read from the code, and has a test; the runs that missed were not traced.
+
 On a crowded box of ten cores, calm steps were 6% slower with backups. The 4% is between that and real machines, whose cores are idle.
 
 **Noise.** A forecast timed the last commit of one window from that of the window before. Simulated commits come in bursts, such as gaps of 20, 6, 36, 33 and 20 ms, which gave 29.7. It now compares the windows' means, which gives 25.1 and is exact for bursts that repeat.

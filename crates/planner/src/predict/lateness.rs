@@ -13,6 +13,8 @@ use crate::{Cluster, Costs};
 const LEFT_BY_BACKUPS: f64 = 0.4;
 /// Where rows have owners, a stall of their holders is spread over about this many steps.
 const STEPS_OF_SLACK: f64 = 5.0;
+/// A machine that is this many seconds late is taken to be stalled half of the time, as it would be by stalls of 10 ms.
+const HALF_STALLED: f64 = 0.02;
 /// However late its machines are, a step loses at most this share of its usual time to those whose backups have to be woken.
 const WAKING_SHARE: f64 = 0.5;
 /// Backups that sleep make a calm step this much longer, for the transfers that are kept and compared and for false alarms.
@@ -82,7 +84,7 @@ fn lateness(
     let (mut all, mut exposed, mut waking) = (0.0, 0.0, 0.0);
     for &(machine, term) in terms {
         let backup = backups.get(&machine);
-        let both = backup.map_or(1.0, |it| (costs.unsteadiness(it.host) / chain).min(1.0));
+        let both = backup.map_or(1.0, |it| 1.0 / (1.0 + HALF_STALLED / costs.unsteadiness(it.host)));
         all += term;
         exposed += term * both.powf(LATENESS_NORM);
         waking += if backup.is_some_and(|it| !it.is_always_awake) { term } else { 0.0 };
@@ -108,7 +110,7 @@ mod tests {
         };
         assert_eq!(
             [ms(None, false), ms(Some(2), true), ms(Some(2), false), ms(Some(3), true)],
-            [100.0, 0.0, 4.0, 100.0]
+            [100.0, 0.0, 4.0, 83.0]
         );
     }
 }

@@ -210,6 +210,16 @@ fn backups_are_chosen_where_machines_stall_and_fewer_machines_where_allowed_howe
 }
 
 #[test]
+fn a_step_that_is_shorter_than_its_machines_stalls_has_backups_though_all_stall_alike() {
+    let step = Ranker { towers: 16, shards: 4, rows: 20_000, hidden: 4, ..Ranker::FULL }.step();
+    let measures = late((0..20).map(|machine| if machine < 4 { 0.0 } else { 8e-3 }));
+    let costs = Costs { shared_cores: Some(32), measures, ..Costs::default() };
+    let (plan, _) = plan_with(&step, &cluster(4, 16, 1), Placer::Wide, &costs).unwrap();
+    assert!(plan.forecast.seconds - plan.forecast.lateness < 8e-3);
+    assert_eq!(table(&plan).backups.len(), 16, "{}", plan.description);
+}
+
+#[test]
 fn a_patch_keeps_the_backups_while_only_holders_change() {
     let mut sketch = Sketch::default();
     sketch.is_copied = true;
