@@ -72,7 +72,7 @@ and the budget was a fifth of the covered machines' work, kept only by waiting l
 These constants rest on the model, and have not been compared on real machines. On one box, with 16 compute machines, the last rules repeated 3 to 5% of the work when all was calm,
 and 26 to 28% while each agent was frozen for a quarter of the time. So the budget is an aim, and no limit.
 
-An owner's frames take milliseconds to leave, so we also tried writing first to the hosts of awake guests, and last to the machines that they stand in for (the commit "Try writing to the hosts of awake guests first").
+An owner's frames take milliseconds to leave, so we also tried writing first to the hosts of awake guests, and last to the machines that they stand in for (`20b34d10`).
 Settings alternated every 32 tickets within one run of 1,612 steps on real machines, and the two changes cost 5.7 and 2.3%, each ± 3.7. That run had seven epochs, which start tickets afresh, so it may show nothing at all. We took them out.
 
 An agent on a crowded host sleeps on the last sender of each fan-in. It now also listens to that part's awake backups, and for no longer than its patience, or it would never see a quorum. One that is running a guest hears everyone.
@@ -134,4 +134,5 @@ A steady owner's agent is busy for 7 to 9 ms a step and sends 2.6 MB, so fewer o
 
 - **An owner's own towers have no backup,** and that should come next. The cheapest way is to turn it round: plan each owner on a made-up machine with no towers, and seat that part as a guest that has registers, one host, and reports. Every real machine's own part is then a leaf.
 - A host is sent the dense weights twice, once for each seat, and runs its guest after its own part. The model says that halving a guest's cost is worth 6%.
+- The usual times start from a plan's first step. If that waited for long, backups are slow to wake for some tens of steps.
 - A laggard learns that a step is done only from the watermark, so after a stall it runs a few steps in vain.

@@ -285,7 +285,8 @@ impl Backups {
         let mut late = BTreeMap::<_, BTreeSet<StepKey>>::new();
         for (&key, step) in &self.steps {
             let Cover { hosts, inlets, guests, patience, .. } = &self.covers[&step.launch.plan];
-            let is_overdue = now - step.launched_at > patience.after_launch();
+            // A clock that has been set back has put off the step's deadlines too.
+            let is_overdue = !(0..=patience.after_launch()).contains(&(now - step.launched_at));
             let are_running =
                 [true].into_iter().chain(guests.iter().map(|(id, _)| step.is_awake(*id, hosts)));
             let seats =

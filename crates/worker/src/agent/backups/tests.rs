@@ -336,6 +336,18 @@ fn backups_are_woken_even_if_too_few_have_come_to_compare_with() {
 }
 
 #[test]
+fn a_clock_that_is_set_back_keeps_no_backup_asleep() {
+    let mut bench = Bench::new(false);
+    bench.frozen.insert(2);
+    bench.launch(&[]);
+    bench.wait(-3_600_000);
+    assert!(bench.staged().is_empty());
+    bench.heartbeats();
+    assert_eq!(bench.staged().len(), 1);
+    bench.finish();
+}
+
+#[test]
 fn a_broken_link_wakes_a_backup_at_once() {
     let mut bench = Bench::new(false);
     bench.frozen.insert(2);
