@@ -58,6 +58,8 @@ struct AgentProcess {
     mesh: Mesh<PeerMessage>,
     send_queues: SendQueues,
     grants: Grants,
+    /// What its full link has carried in a second, if that has been timed since the last heartbeat.
+    link_rate: Option<f32>,
     uploads: UploadServer,
     side_links: SideLinks,
     resolver: Resolver,
@@ -149,6 +151,7 @@ impl AgentProcess {
             mesh,
             send_queues: SendQueues::default(),
             grants: Grants::default(),
+            link_rate: None,
             uploads,
             side_links,
             resolver,
@@ -491,6 +494,10 @@ impl AgentProcess {
         self.mesh.tick();
         self.send_queues.tick(|key| self.agent.is_live(key));
         self.grants.tick();
+        if let Some(rate) = self.mesh.take_rate() {
+            self.send_queues.note_rate(rate);
+            self.link_rate = Some(rate);
+        }
         let used = || [host::processor_time(), Duration::from_nanos(self.children.processor_nanos())];
         let core = self.home_chooser.choose(self.agent.crowd(), &self.home, used);
         self.keep_to(core);
@@ -529,6 +536,7 @@ impl AgentProcess {
             is_halting,
             stolen_share: self.cores.stolen_share(),
             wake_delay: self.wakes.delay(),
+            link_rate: self.link_rate.take(),
             round_trips,
             delays,
             ..health
@@ -568,6 +576,7 @@ fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
         is_halting: false,
         stolen_share: 0.0,
         wake_delay: Duration::ZERO,
+        link_rate: None,
         slow_link: None,
         round_trips: Vec::new(),
         delays: Vec::new(),

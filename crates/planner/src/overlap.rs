@@ -20,8 +20,6 @@ const PARTS_OF_A_STEP: f32 = 8.0;
 const LEAST_FUNNEL_BYTES: u64 = 16 << 20;
 /// The transfers that it needs first, up to this share of all, do not wait for that.
 const FIRST_SHARE: f64 = 0.25;
-/// Floats are packed for links of up to so many bytes a second. On faster ones the agent's own time counts for more.
-const FASTEST_PACKED: f64 = 500e6;
 
 pub(crate) struct Timetable {
     /// The positions of the work, the most urgent first. Nothing is more urgent than what it needs.
@@ -54,7 +52,6 @@ impl Timetable {
             let (one, two) = (chain(&alone), chain(&through));
             let step = (two - one).max(one / 2.0).max(costs.local_hop());
             let (funnels, turns) = (paths.funnels(&through), Turns::new(&paths));
-            let is_packed = costs.network_bytes_per_second <= FASTEST_PACKED;
             let due = |(position, seconds): (usize, f64)| {
                 let steps = ((two - seconds) / step) as f32;
                 let admission = match funnels.get(&net.work[position].place.machine()) {
@@ -66,7 +63,7 @@ impl Timetable {
                 };
                 let turn =
                     paths.bursts_of(position).map_or(0, |bursts| turns.of(bursts, paths.is_spread(bursts)));
-                (steps, Departure { deadline: Deadline::new(steps, turn), admission, is_packed })
+                (steps, Departure { deadline: Deadline::new(steps, turn), admission })
             };
             dues.extend(through.into_iter().enumerate().map(due));
         }

@@ -45,6 +45,4 @@ pub struct Departure {
     pub deadline: Deadline,
     /// What its receiver has to do with that.
     pub admission: Admission,
-    /// Whether its floats are to be packed, without loss, since the link is far slower than that.
-    pub is_packed: bool,
 }

@@ -21,6 +21,8 @@ use crate::{FragmentHead, Offer, PeerMessage, packing};
 const FRAGMENT_BYTES: usize = 1 << 20;
 /// A link that has less room than this takes only what fits whole. One that has more takes this much beyond its room, to save a fragment.
 const LEAST_FRAGMENT_BYTES: usize = 64 << 10;
+/// Paced floats are packed for a link of up to so many bytes a second. On a faster one the agent's own time counts for more.
+const FASTEST_PACKED: f32 = 500e6;
 /// A transfer goes without a grant once it has waited for so many ticks.
 const MOST_TICKS_FOR_A_GRANT: u32 = 20;
 
@@ -43,6 +45,7 @@ pub struct SendQueues {
     offered: BTreeMap<(MachineId, StepKey, EdgeId), (Rank, Outgoing, u32)>,
     /// What has been sent in the current turn.
     turn_bytes: usize,
+    is_link_slow: bool,
     count: u64,
 }
 
@@ -51,7 +54,6 @@ struct Outgoing {
     bytes: usize,
     sent_bytes: usize,
     pace: Pace,
-    is_packed: bool,
 }
 
 /// The peer that the most urgent of the transfers that can go now is for.
@@ -79,10 +81,10 @@ impl SendQueues {
             return Some(PeerMessage::Transfer(transfer));
         }
         let pace = if departure.is_some() { Pace::Paced } else { Pace::Unpaced };
-        let departure @ Departure { deadline, admission, is_packed } = departure.unwrap_or_default();
+        let departure @ Departure { deadline, admission } = departure.unwrap_or_default();
         self.count += 1;
         let rank = (key.epoch, deadline.in_step(key.ticket.0), self.count);
-        let outgoing = Outgoing { transfer, bytes, sent_bytes: 0, pace, is_packed };
+        let outgoing = Outgoing { transfer, bytes, sent_bytes: 0, pace };
         match admission {
             Admission::Granted => drop(self.offered.insert((peer, key, edge), (rank, outgoing, 0))),
             Admission::Free | Admission::Announced => self.queue(peer, rank, outgoing),
@@ -104,6 +106,11 @@ impl SendQueues {
         if let Some((rank, outgoing, _)) = self.offered.remove(&(peer, key, edge)) {
             self.queue(peer, rank, Outgoing { pace: Pace::AskedFor, ..outgoing });
         }
+    }
+
+    /// Takes in how many bytes a second the machine's link carries when it is full.
+    pub fn note_rate(&mut self, bytes_a_second: f32) {
+        self.is_link_slow = bytes_a_second <= FASTEST_PACKED;
     }
 
     /// Whether any transfer is waiting for room.
@@ -144,10 +151,11 @@ impl SendQueues {
             let queue = queues.get_mut(&peer).expect("it was just found");
             let (rank, outgoing) = queue.pop_first().expect("no queue is empty");
             let room = room(peer, outgoing.pace);
-            let (message, bytes, rest) = match is_live(outgoing.transfer.key).then(|| outgoing.split(room)) {
-                Some((message, bytes, rest)) => (Some(message), bytes, rest),
-                None => (None, 0, None),
-            };
+            let (message, bytes, rest) =
+                match is_live(outgoing.transfer.key).then(|| outgoing.split(room, self.is_link_slow)) {
+                    Some((message, bytes, rest)) => (Some(message), bytes, rest),
+                    None => (None, 0, None),
+                };
             queue.extend(rest.map(|rest| (rank, rest)));
             if queue.is_empty() {
                 queues.remove(&peer);
@@ -167,10 +175,11 @@ impl SendQueues {
 
 impl Outgoing {
     /// The next message, its size, and what is left to send after it.
-    fn split(self, room: usize) -> (PeerMessage, usize, Option<Self>) {
+    fn split(self, room: usize, is_link_slow: bool) -> (PeerMessage, usize, Option<Self>) {
         let (Transfer { key, edge, tensors }, start) = (&self.transfer, self.sent_bytes);
         let (total, room) = (self.bytes, room.max(LEAST_FRAGMENT_BYTES));
-        if start == 0 && total <= room + LEAST_FRAGMENT_BYTES && !self.is_packed {
+        let is_packed = is_link_slow && self.pace != Pace::Unpaced;
+        if start == 0 && total <= room + LEAST_FRAGMENT_BYTES && !is_packed {
             return (PeerMessage::Transfer(self.transfer), total, None);
         }
         let end = Some(start + room.min(FRAGMENT_BYTES))
@@ -189,7 +198,7 @@ impl Outgoing {
         let types =
             tensors.iter().filter(|_| start == 0).map(|it| (it.dtype(), it.shape().to_vec())).collect();
         let (bytes, mut unpacked) = (bytes_of(&slices), Vec::new());
-        if self.is_packed {
+        if is_packed {
             for slice in &mut slices {
                 unpacked.push(slice.bytes().len());
                 packing::pack(slice).into_iter().for_each(|packed| *slice = packed);
@@ -372,9 +381,9 @@ mod tests {
         sent.tensors.insert(1, floats.unwrap());
         sent.tensors.push(stepwise_tensor::kernels::cast(&sent.tensors[1], DType::BF16).unwrap());
         for room in [65_537, 100_003, 8 << 20] {
-            let (mut queues, departure) =
-                (SendQueues::default(), Departure { is_packed: true, ..Departure::default() });
-            assert!(queues.admit(PEER, sent.clone(), ample, |_| Some(departure)).is_none());
+            let mut queues = SendQueues::default();
+            queues.note_rate(125e6);
+            assert!(queues.admit(PEER, sent.clone(), ample, |_| Some(Departure::default())).is_none());
             let mut messages = Vec::from_iter(std::iter::from_fn(|| queues.take_next(|_, _| room, |_| true)));
             let bytes: usize = messages.iter_mut().map(|(_, it)| bytes_of(it.tensors().unwrap())).sum();
             assert!(

@@ -99,7 +99,7 @@ mod tests {
     const BYTES: usize = WINDOW_BYTES / LEAST_SENDERS;
 
     fn offer(grants: &mut Grants, peer: u32, key: StepKey, due: f32, admission: Admission) {
-        let departure = Departure { deadline: Deadline::new(due, 0), admission, is_packed: false };
+        let departure = Departure { deadline: Deadline::new(due, 0), admission };
         let offer = Offer { key, edge: EdgeId(peer), bytes: BYTES, departure };
         grants.hear(MachineId(peer), &PeerMessage::Offer(offer));
     }

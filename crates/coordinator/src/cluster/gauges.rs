@@ -1,9 +1,10 @@
 //! What the leader has learnt of the network's speed. It steers plans, and so never bears on a result.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use stepwise_planner::{Costs, Overheads, quantile};
+use stepwise_program::MachineId;
 use stepwise_protocol::control::RoundTrip;
 
 /// How often the round trips are looked over.
@@ -29,6 +30,8 @@ pub(crate) struct Gauges {
     pub round_trip_seconds: Option<f64>,
     /// The bytes and the seconds of the latest round trips with padding.
     padded: VecDeque<(f64, f64)>,
+    /// What each machine's link carried in a second, when it was last full.
+    link_rates: BTreeMap<MachineId, f32>,
 }
 
 impl Gauges {
@@ -60,10 +63,39 @@ impl Gauges {
         }
     }
 
-    pub fn wire_bytes_per_second(&self) -> Option<f64> {
+    pub fn hear_link_rate(&mut self, machine: MachineId, rate: Option<f32>) {
+        self.link_rates.extend(rate.filter(|&rate| rate > 0.0).map(|rate| (machine, rate)));
+    }
+
+    /// Full links tell it best, if those of most of these machines have been. An echo may pass in a burst, or wait behind a step.
+    pub fn wire_bytes_per_second(&self, machines: &[MachineId]) -> Option<f64> {
+        let full =
+            Vec::from_iter(machines.iter().filter_map(|it| self.link_rates.get(it)).map(|&it| f64::from(it)));
+        if 2 * full.len() > machines.len() {
+            // The slower ones were held up by their receivers.
+            return quantile(full, 0.75);
+        }
         let empty = self.round_trip_seconds?;
         let rates = self.padded.iter().map(|(bytes, seconds)| bytes / (seconds - empty).max(1e-6));
         // Most shared a link with steps, or met a window that had not opened yet.
         quantile(rates.collect(), 0.95)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_links_outweigh_echoes_only_if_most_are_full() {
+        let (mut gauges, machines) = (Gauges::default(), [0, 1, 2, 3, 4].map(MachineId));
+        let trip = |bytes, nanos| RoundTrip { peer: MachineId(0), bytes, nanos };
+        gauges.hear(&[[trip(0, 1_000_000); FEWEST_TRIPS], [trip(500_000, 2_000_000); FEWEST_TRIPS]].concat());
+        gauges.tick(REVIEW_EVERY);
+        let rates = [1e6, 125e6, 125e6].into_iter().zip(machines).map(|(rate, machine)| {
+            gauges.hear_link_rate(machine, Some(rate));
+            (gauges.wire_bytes_per_second(&machines).unwrap() / 1e6).round()
+        });
+        assert_eq!(Vec::from_iter(rates), [500.0, 500.0, 125.0]);
     }
 }

@@ -39,7 +39,8 @@ impl Context {
                 quantile(shares.collect(), 0.5).map(|cores| cores as u32).filter(|&cores| cores > 0);
             costs.link_frame_seconds = LINK_FRAME_SECONDS;
             round_trip = round_trip.or(Some(ASSUMED_ROUND_TRIP_SECONDS));
-            let wire = gauges.wire_bytes_per_second().unwrap_or(ASSUMED_BYTES_PER_SECOND);
+            let connected = Vec::from_iter(self.members.by_connection.values().copied());
+            let wire = gauges.wire_bytes_per_second(&connected).unwrap_or(ASSUMED_BYTES_PER_SECOND);
             costs.network_bytes_per_second = wire.min(costs.socket_bytes_per_second);
         } else {
             costs.shared_cores = hosts.into_values().map(|(cores, _)| cores).find(|&cores| cores > 0);

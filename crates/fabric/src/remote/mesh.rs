@@ -284,6 +284,11 @@ impl<M: Payload> Mesh<M> {
         link.is_some_and(|link| link.greeted && link.encoding == Encoding::Compact)
     }
 
+    /// The bytes a second that this machine's link has carried while paced messages filled it, if they lately have.
+    pub fn take_rate(&mut self) -> Option<f32> {
+        self.pacer.take_rate()
+    }
+
     /// Finds what room has been made since the last call. No readiness tells of that.
     pub fn look_for_room(&mut self, now: Instant) {
         self.pacer.look(now, |peer| self.links.get(&self.peers.get(&peer)?.link?)?.progress());

@@ -21,6 +21,8 @@ const LEAST_ROOM: usize = 64 << 10;
 const ACKNOWLEDGED_PERIOD: Duration = Duration::from_millis(10);
 /// Bytes stop counting against the machine's window after one to two of these, so that slow and stalled links hold up no others.
 const HANDED_PERIOD: Duration = Duration::from_millis(100);
+/// A cable's rate is timed over at least this long, since one that has been idle may let a burst through at any speed.
+const LEAST_TIMED: Duration = Duration::from_millis(200);
 /// The least time between two looks at the sockets.
 const LEAST_BETWEEN_LOOKS: Duration = Duration::from_micros(200);
 
@@ -81,6 +83,8 @@ pub(super) struct Pacer {
     counted: usize,
     acknowledged: usize,
     looked_at: Option<Instant>,
+    /// The bytes that have been acknowledged while the cable had enough to carry, and in what time.
+    carried: (u64, Duration),
 }
 
 impl Pacer {
@@ -106,6 +110,7 @@ impl Pacer {
             return;
         }
         let since = now - self.looked_at.replace(now).unwrap_or(now);
+        let (was_full, mut carried) = (self.counted >= LEAST_MACHINE_WINDOW / 2, 0);
         (self.outstanding, self.counted, self.acknowledged) = (0, 0, 0);
         self.flows.retain(|&peer, flow| {
             let Some(Progress { unacknowledged, acknowledged, round_trip }) = progress(peer) else {
@@ -114,8 +119,9 @@ impl Pacer {
             let period = ACKNOWLEDGED_PERIOD + 2 * round_trip;
             let before = flow.acknowledged_in_all.replace(acknowledged).filter(|_| since < period);
             flow.acknowledged.advance(now, period);
-            flow.acknowledged.bytes[0] +=
-                acknowledged.saturating_sub(before.unwrap_or(acknowledged)) as usize;
+            let more = acknowledged.saturating_sub(before.unwrap_or(acknowledged));
+            (flow.acknowledged.bytes[0], carried) =
+                (flow.acknowledged.bytes[0] + more as usize, carried + more);
             flow.handed.advance(now, HANDED_PERIOD + 2 * round_trip);
             flow.outstanding = unacknowledged;
             self.outstanding += unacknowledged;
@@ -123,6 +129,15 @@ impl Pacer {
             self.acknowledged += flow.acknowledged.total();
             unacknowledged > 0 || flow.acknowledged.total() > 0 || before.is_none()
         });
+        if was_full && self.counted >= LEAST_MACHINE_WINDOW / 2 && since < ACKNOWLEDGED_PERIOD {
+            self.carried = (self.carried.0 + carried, self.carried.1 + since);
+        }
+    }
+
+    /// The bytes a second that the cable has carried while it was full, once it has been for long enough since they were last taken.
+    pub fn take_rate(&mut self) -> Option<f32> {
+        let (bytes, time) = (self.carried.1 >= LEAST_TIMED).then(|| std::mem::take(&mut self.carried))?;
+        Some(bytes as f32 / time.as_secs_f32())
     }
 }
 
@@ -135,7 +150,16 @@ mod tests {
     /// Sends so many bytes on each link, the earlier links' first, and gives the millisecond in which each is through. The cable
     /// is shared evenly among the links that have anything to send, and each link takes at most its own bytes a millisecond.
     fn finishing_times(cable: usize, round_trip: usize, links: &[(usize, usize)]) -> Vec<usize> {
-        let (mut pacer, began) = (Pacer::default(), Instant::now());
+        send_through(&mut Pacer::default(), cable, round_trip, links)
+    }
+
+    fn send_through(
+        pacer: &mut Pacer,
+        cable: usize,
+        round_trip: usize,
+        links: &[(usize, usize)],
+    ) -> Vec<usize> {
+        let began = Instant::now();
         let (mut handed, mut sent) = (vec![0; links.len()], vec![vec![0; links.len()]; round_trip + 1]);
         let mut finished = vec![usize::MAX; links.len()];
         for now in 0..5000 {
@@ -173,6 +197,20 @@ mod tests {
         // Shared evenly, the first ten would be through after 640 ms, with the others.
         let times = finishing_times(MB / 8, 2, &[(4 * MB / 3, MB); 60]);
         assert!(last(&times[..10]) < 200 && last(&times) < 650, "{times:?}");
+    }
+
+    #[test]
+    fn the_rate_is_that_of_the_time_for_which_the_cable_was_full() {
+        for (bytes, expected) in [(MB, Some(125)), (MB / 5, None)] {
+            let mut pacer = Pacer::default();
+            send_through(&mut pacer, MB / 8, 2, &[(bytes, MB); 60]);
+            let rate = pacer.take_rate();
+            assert!(rate.is_some() == expected.is_some() && pacer.take_rate().is_none());
+            assert!(
+                rate.zip(expected).is_none_or(|(rate, it)| (rate / 1e6 - it as f32).abs() < 3.0),
+                "{rate:?}"
+            );
+        }
     }
 
     #[test]

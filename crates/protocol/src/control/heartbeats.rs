@@ -86,6 +86,9 @@ pub struct Health {
     /// How long something that came at a random moment would lately have waited for its host to let it run.
     #[serde(default)]
     pub wake_delay: Duration,
+    /// The bytes a second that its link has carried while steps filled it, if they have since the last heartbeat.
+    #[serde(default)]
+    pub link_rate: Option<f32>,
 }
 
 /// A time for which something kept an agent waiting.
