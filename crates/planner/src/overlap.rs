@@ -176,22 +176,23 @@ impl<'a> Paths<'a> {
                 .map(|wire| remaining[wire.index()])
                 .fold(in_next_step.unwrap_or(0.0), f64::max);
             let mut total = after
-                + match work.action {
-                    Some(_) => work.seconds,
-                    None if ways(net, work).is_none() => costs.local_hop(),
-                    None => costs.remote_hop(net.bytes(work.outputs())),
+                + match (&work.action, self.bursts_of(position)) {
+                    (Some(_), _) => work.seconds,
+                    (None, _) if ways(net, work).is_none() => costs.local_hop(),
+                    // Of the bursts that are needed together the smallest should go first, since it delays the others least.
+                    (None, Some([leaving, _])) if links == Links::Idle => {
+                        costs.remote_hop(0) * (1.0 + 1.0 / (2.0 + self.bursts[&leaving] as f64).log2())
+                    }
+                    (None, _) => costs.remote_hop(net.bytes(work.outputs())),
                 };
-            for burst in self.bursts_of(position).into_iter().flatten() {
+            for burst in self.bursts_of(position).into_iter().flatten().filter(|_| links == Links::Shared) {
                 let own = self.bursts[&burst] as f64 / costs.network_bytes_per_second;
                 let book = || {
                     let start = booked.entry(burst.0).or_default();
                     *start = start.max(after) + own;
                     *start
                 };
-                total = total.max(after + own);
-                if links == Links::Shared {
-                    total = total.max(*starts.entry(burst).or_insert_with(book));
-                }
+                total = total.max(after + own).max(*starts.entry(burst).or_insert_with(book));
             }
             work.needs().for_each(|wire| remaining[wire.index()] = remaining[wire.index()].max(total));
             seconds[position] = total;

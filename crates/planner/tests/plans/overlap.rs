@@ -35,17 +35,24 @@ struct Model {
 
 impl Model {
     fn new(towers: u32, bags: usize) -> Self {
-        let (mut s, rows) = (Sketch::default(), 20_000);
+        Self::with_rows(towers, bags, [20_000; TABLES])
+    }
+
+    fn with_rows(towers: u32, bags: usize, rows: [usize; TABLES]) -> Self {
+        let mut s = Sketch::default();
         let counter = s.declare("counter", DType::I64, &[], 1, Initializer::Value(Tensor::scalar(0i64)));
         let one = s.constant(Tensor::scalar(1i64));
         s.update(counter, UpdateKind::Add, &[one]);
         let keys = [s.read(counter), s.add(Op::ReplicaIndex { replicas: towers }, &[])];
-        let tables = Vec::from_iter((0..TABLES).map(|at| s.variable(&format!("t{at}"), &[rows, WIDTH], 1)));
+        let tables =
+            Vec::from_iter((0..TABLES).map(|at| s.variable(&format!("t{at}"), &[rows[at], WIDTH], 1)));
         let layers = Vec::from_iter((0..LAYERS).map(|at| s.variable(&format!("w{at}"), &[2 * WIDTH; 2], 1)));
         let pool = |(&table, seed)| {
             let shape = vec![Some(bags), Some(20)];
-            let ids =
-                s.op(RandomIntegers { seed, dtype: DType::I64, shape, low: 0, high: rows as i64 }, &keys);
+            let ids = s.op(
+                RandomIntegers { seed, dtype: DType::I64, shape, low: 0, high: rows[seed as usize] as i64 },
+                &keys,
+            );
             let rows = s.add(Op::Lookup(table), &[ids]);
             s.reduce(ReduceOp::Sum, rows, &[1], false)
         };
@@ -153,6 +160,18 @@ fn the_table_whose_gradients_come_first_sends_all_its_sums_first() {
 }
 
 #[test]
+fn the_gradients_of_a_small_table_wait_behind_nothing_large() {
+    for rows in [[20_000, 80], [80, 20_000]] {
+        let model = Model::with_rows(16, 256, rows);
+        let is_small = |node| matches!(model.step.graph.node(node).op, Op::SumRows { .. });
+        let (plan, _) = model.plan_with(Costs { network_bytes_per_second: 25e6, ..gigabit() }, Placer::Wide);
+        let after_weights = nodes(sends(&plan, 3)).into_iter().skip_while(|it| *it != model.reads[2]);
+        let gradients = Vec::from_iter(after_weights.skip(1));
+        assert!(is_small(gradients[0]) && gradients[2] == model.gradients[2], "{gradients:?}");
+    }
+}
+
+#[test]
 fn where_all_send_to_all_no_two_begin_with_the_same_machine() {
     let model = Model::new(16, 256);
     let (plan, _) = model.plan();
@@ -169,11 +188,13 @@ fn only_the_machine_that_all_send_to_grants_their_transfers() {
 }
 
 #[test]
-fn a_slow_machine_has_its_sums_first() {
+fn a_slow_machine_has_its_sums_first_and_owns_no_weights() {
     let (model, mut measures) = (Model::new(16, 256), vec![Measure::default(); 9]);
     measures[5].speed = 0.75;
     let (plan, _) = model.plan_with(Costs { measures: measures.into(), ..gigabit() }, FLAT);
     assert_eq!(sends(&plan, HOLDER.0).iter().find(|it| model.sums.contains(&it.1)).unwrap().2, MachineId(5));
+    let owners = (1..=8).filter(|&machine| sends(&plan, machine).iter().any(|it| it.1 == model.reads[0]));
+    assert!(owners.eq([1, 2, 3, 4, 6, 7, 8]));
 }
 
 #[test]

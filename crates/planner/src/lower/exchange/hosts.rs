@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_program::{MachineId, Place};
 
 use crate::Costs;
@@ -32,13 +32,22 @@ impl Subtree {
     }
 }
 
+/// The places among these that have enough to do without hosting: those that are slow, and those that have taken over a slow one's replicas.
+pub(in crate::lower) fn burdened(members: &[Subtree], costs: &Costs) -> FxHashSet<Place> {
+    let is_slow = |place: Place| costs.measure(place.machine()).speed < 1.0;
+    let (runs, mut seen) =
+        (members.chunk_by(|a, b| a.place == b.place).map(|run| run[0].place), FxHashSet::default());
+    let has_slow = members.iter().any(|it| is_slow(it.place));
+    runs.filter(|&place| has_slow && (!seen.insert(place) || is_slow(place))).collect()
+}
+
 /// How many parts of one level each place has.
 pub(super) type Loads = FxHashMap<Place, usize>;
 
 /// The host of each of a group's sets of stripes, among the places of its members.
 ///
 /// A new host needs new connections, which hold up a change of plan. So each set has a fixed position among the group's replicas, and goes
-/// to the member there. Only if that one has a part already, or steadier ones are to spare, does the nearest of the least loaded take it.
+/// to the member there. Only if that one has a part already, or quicker or steadier ones are to spare, does the nearest of the least loaded take it.
 pub(super) fn appoint(members: &[Subtree], sets: usize, loads: &mut Loads, costs: &Costs) -> Vec<Place> {
     let runs = Vec::from_iter(members.chunk_by(|a, b| a.place == b.place).map(|run| &run[0]));
     let unsteadiness = |at: usize| costs.unsteadiness(runs[at].place.machine());
@@ -50,14 +59,17 @@ pub(super) fn appoint(members: &[Subtree], sets: usize, loads: &mut Loads, costs
         let replica = end - 1 - (2 * set + 1) * (end - start) / (2 * sets);
         runs.partition_point(|run| run.replicas.start <= replica) - 1
     };
+    let burdened = burdened(members, costs);
     let rank = |at: usize, loads: &Loads| {
-        (loads.get(&runs[at].place).copied().unwrap_or(0), unsteadiness(at) > tolerated)
+        let place = runs[at].place;
+        (loads.get(&place).copied().unwrap_or(0), burdened.contains(&place), unsteadiness(at) > tolerated)
     };
     let take = |at: usize, loads: &mut Loads| {
         *loads.entry(runs[at].place).or_default() += 1;
         runs[at].place
     };
-    let fixed = (0..sets).map(position).map(|at| (rank(at, loads) == (0, false)).then(|| take(at, loads)));
+    let fixed =
+        (0..sets).map(position).map(|at| (rank(at, loads) == (0, false, false)).then(|| take(at, loads)));
     let fixed = Vec::from_iter(fixed);
     let mut substitute = |wanted: usize| {
         let at = (0..runs.len()).min_by_key(|&at| (rank(at, loads), at.abs_diff(wanted)));

@@ -124,6 +124,18 @@ impl Shape {
         Self { levels, ends: Ends::Among(wanted / sets * sets) }
     }
 
+    /// The same with few enough owners that so many of the `machines` need be none, though at most a third of them.
+    ///
+    /// A machine that is late with its gradients would otherwise have as many bytes of weights to send after them.
+    pub fn sparing(self, spared: usize, machines: usize) -> Self {
+        match self.ends {
+            Ends::Among(count) if self.levels.is_empty() => {
+                Self { ends: Ends::Among(count.min(machines - spared.min(machines / 3))), ..self }
+            }
+            _ => self,
+        }
+    }
+
     /// The same with its owners on the first of these machines, if there are enough.
     pub fn ending_on(self, mut machines: Vec<MachineId>) -> Self {
         match self.ends {

@@ -23,7 +23,7 @@ pub(crate) use self::ownable::Ownable;
 use self::stripes::Stripes;
 use self::tables::Table;
 use super::Lowering;
-use super::exchange::{Breadth, Shape, Subtree, Tree};
+use super::exchange::{Breadth, Shape, Subtree, Tree, burdened};
 use crate::net::{Size, WireId, Wires, Work};
 
 /// The owners of the plan that is being lowered.
@@ -136,7 +136,10 @@ impl Lowering<'_> {
                 OwnersOn::Idle => {
                     shape.ending_on(self.placement.idle_machines(self.cluster, self.flow.costs))
                 }
-                OwnersOn::Replicas => shape,
+                OwnersOn::Replicas if self.choices.owners.is_some() => shape,
+                OwnersOn::Replicas => {
+                    shape.sparing(burdened(&leaves, self.flow.costs).len(), family.machines())
+                }
             }
         };
         let network = Network { tree: self.tree(&leaves, shape.clone()), shape, bytes };
