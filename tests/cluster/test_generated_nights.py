@@ -1,13 +1,17 @@
 """Nights that draw the features of tables together, and are held to an oracle that is not `sw.serial()`."""
 
+import contextlib
 import copy
+import os
 import random
+import signal
 from unittest import mock
 
 import numpy as np
 import pytest
 import table_oracle as oracle
 from probes import stalling
+from test_generated_stages import stage_processes
 
 import stepwise as sw
 
@@ -17,8 +21,9 @@ KEYS = sorted(
     key for half in (0, 1) for key in [it for it in CANDIDATES if oracle.hashed(it) % 2 == half][:15]
 )
 EVENTS = ["grow", "reshard", "warm", "warm without state", "warm and larger", "fork", "restore", "rerun"]
-# The rows of later weeks pass through a user's own code.
+# The rows of later weeks pass through a user's own code, whose processes are struck at these steps.
 PLAIN_WEEKS = 24
+STRIKES = {(0, 7): signal.SIGKILL, (1, 12): signal.SIGSTOP, (2, 3): signal.SIGKILL}
 
 
 @pytest.fixture(scope="module", params=["memory", "disk", "elastic"])
@@ -47,6 +52,7 @@ class Week:
         self.shards, self.replicas, self.init = choose([1, 2, 3]), choose([1, 3]), None
         self.tables = [oracle.Keyed(16, self.delay, self.rules), oracle.Hashed(16, self.delay)]
         self.session, self.has_stage = cluster.session(self.name), seed >= PLAIN_WEEKS
+        self.struck = self.failed = 0
 
     def compile(self):
         g, capacity = sw.Graph(init=self.init), self.tables[0].capacity
@@ -71,12 +77,30 @@ class Week:
         expected = np.transpose([it.values(keys) for it in self.tables])
         np.testing.assert_allclose(rows, expected, rtol=1e-5 if self.dtype == "float32" else 2e-2)
 
+    def strike(self, number):
+        for pid in stage_processes(self.cluster):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+                self.struck += 1
+        assert self.struck
+
+    def run(self, step, feeds, key):
+        """Each process that was struck may fail one try at the next step that needs it."""
+        while True:
+            try:
+                return step.run(feeds, key=key)
+            except (sw.StepFailed, sw.Unavailable) as error:
+                assert "its Python process" in str(error) and self.struck > self.failed
+                self.failed += 1
+
     def night(self, number, runs):
         steps, draw, batches = self.compile(), self.draw, []
         for at in range(20):
             keys = [KEYS[(at // 4 * 7 + draw.randrange(12)) % len(KEYS)] for _ in range(16)]
             which, feeds = draw.randrange(2), {"keys": keys, "on": draw.random() < 0.8}
-            self.check(steps[which].run(feeds, key=f"{number}-{at}").value, keys)
+            if self.has_stage and (number, at) in STRIKES:
+                self.strike(STRIKES[number, at])
+            self.check(self.run(steps[which], feeds, f"{number}-{at}").value, keys)
             batches.append((which, feeds))
             for table in self.tables if feeds["on"] else ():
                 table.train(keys, [oracle.momentum, oracle.adagrad][which], is_delayed=not which)

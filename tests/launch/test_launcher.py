@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 
 import launches
 import pytest
@@ -31,6 +32,14 @@ def test_lost_nodes_are_replaced_and_everything_ends(tmp_path):
         assert len(nodes_of(tmp_path)) == 6
         launches.survives_losses(cluster, lambda pid: os.kill(pid, signal.SIGKILL))
     launches.eventually(lambda: not nodes_of(tmp_path))
+
+
+@pytest.mark.parametrize("is_for_all", [False, True])
+def test_it_runs_its_owners_code_and_in_a_sandbox_if_the_file_names_an_interpreter(tmp_path, is_for_all):
+    (config := tmp_path / "cluster.toml").write_text(f"[agent]\npython = '{sys.executable}'\n" * is_for_all)
+    sees = sw.op(lambda _: config.exists(), sw.Graph().constant(0), like=((), "bool"))
+    with launch(tmp_path, config, machines=2) as cluster:
+        assert cluster.session().compile(sees).run().value != is_for_all
 
 
 def test_a_frozen_agent_is_replaced_though_the_manager_sees_nothing_wrong(tmp_path):

@@ -44,12 +44,13 @@ def _folders() -> list[str]:
 
 
 def _main() -> None:
+    import importlib.util
     import json
 
     packages, folders = installed(), _folders()
     # Its version is left out, so that machines can be upgraded under a loop.
     packages.pop("stepwise", None)
-    if spec := next(filter(None, (it.find_spec("stepwise", None) for it in sys.meta_path)), None):
+    if spec := importlib.util.find_spec("stepwise"):
         packages["stepwise"] = ""
         folders += spec.submodule_search_locations or []
     print("\n" + json.dumps({"packages": packages, "folders": list(filter(os.path.isabs, folders))}))
