@@ -7,7 +7,7 @@ hooks: [scripts/docs_hooks.py]
 # The hooks write reference/, and list under "More" any page of docs/ that is not named here.
 nav:
   - Overview: index.md
-  - Learn: [concepts.md, tutorial.md, pytorch.md, own-code.md, a-week.md, from-tensorflow.md, data.md, evaluating.md, nights.md, serving.md, warm-starts.md, keyed-tables.md, half-precision.md, delay.md, onnx.md, glossary.md]
+  - Learn: [concepts.md, tutorial.md, pytorch.md, own-code.md, a-week.md, from-tensorflow.md, data.md, evaluating.md, nights.md, serving.md, warm-starts.md, keyed-tables.md, large-tables.md, half-precision.md, delay.md, onnx.md, glossary.md]
   - Rely on: [promises.md, testing.md]
   - Operate: [launching.md, plain-machines.md, checkpoints.md, monitoring.md, failures.md, runbook.md, sharing.md, bulk-data.md, scaling.md]
   - Measured: [performance.md, placement.md, kernels.md, real-machines.md, bad-night.md]

@@ -207,10 +207,20 @@ def _plotted(nodes: Nodes, fetches: Mapping[Hashable, Tensor], updates: bool) ->
 
 def _implied_nodes(nodes: Nodes, fed: list[Value], roots: list[int]) -> list[int]:
     """The updates and checks that come with the parts of the graph that these nodes need."""
-    effects = []
-    for implied in [] if nodes.graph is None else nodes.graph._implied:
-        uses = nodes.native.uses(fed, roots, [(span.start, span.stop) for span in implied.spans()])
-        if any(uses):
+    effects, known = [], dict[range, bool]()
+
+    def are_used(spans: Sequence[range]) -> list[bool]:
+        if new := [it for it in spans if it not in known]:
+            known.update(
+                zip(new, nodes.native.uses(fed, roots, [(it.start, it.stop) for it in new]), strict=True)
+            )
+        return [known[it] for it in spans]
+
+    every = [] if nodes.graph is None else nodes.graph._implied
+    # Each question goes through the whole graph, so all are asked together. Effects may add spans, though.
+    are_used([span for implied in every for span in implied.spans()])
+    for implied in every:
+        if any(uses := are_used(implied.spans())):
             effects += implied.effects([position for position, is_used in enumerate(uses) if is_used])
     return [node for effect in effects for node in effect_nodes(nodes, effect)]
 

@@ -89,7 +89,6 @@ pub(crate) struct Cache {
     /// In the order in which they are needed. Each names the frames that it is for.
     loads: VecDeque<Read>,
     loading_frames: usize,
-    allowed_bytes: usize,
 }
 
 impl Rows<'_> {
@@ -115,7 +114,7 @@ impl Cache {
         ensure!(width > 0, "its rows are empty");
         let (frames, log) = (Frames::new(width), Log::new(device, width)?);
         let (columns, loads) = Default::default();
-        Ok(Self { workspace, width, columns, frames, log, loads, loading_frames: 0, allowed_bytes: 0 })
+        Ok(Self { workspace, width, columns, frames, log, loads, loading_frames: 0 })
     }
 
     /// How well a new shard belongs here, if it does: best beside its variable's other shards, and then beside the same ids of another.
@@ -201,7 +200,7 @@ impl Cache {
 
     /// How many frames it has memory for.
     fn most_frames(&self) -> usize {
-        let room = self.allowed_bytes.saturating_sub(self.overhead_bytes()) / self.frames.frame_bytes();
+        let room = self.log.allowed_bytes.saturating_sub(self.overhead_bytes()) / self.frames.frame_bytes();
         room.clamp(LEAST_FRAMES, (u32::MAX - MOST_PLACES) as usize)
     }
 
@@ -212,7 +211,7 @@ impl Cache {
 
     /// Has it take no more memory than this from now on.
     pub fn keep_within(&mut self, bytes: usize) {
-        self.allowed_bytes = bytes;
+        self.log.allowed_bytes = bytes;
         while let capacity = self.capacity()
             && self.most_frames() < self.frames.all.len()
         {
@@ -462,7 +461,7 @@ impl Cache {
             self.clean();
         }
         // Its index or its log may have grown.
-        self.keep_within(self.allowed_bytes);
+        self.keep_within(self.log.allowed_bytes);
         Ok(())
     }
 

@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use stepwise_protocol::coverage::Probe;
+use stepwise_tensor::kernels::random::hash;
 use stepwise_tensor::{Result, TensorError};
+use twox_hash::XxHash3_64;
 
 use crate::disk::{Device, File, Request};
 
@@ -25,8 +27,8 @@ const MOST_SEGMENT_PAGES: usize = 256;
 const SEGMENTS_A_BAND: usize = 128;
 /// How many segments may be on their way to the disk, and how many from it for cleaning.
 const IN_FLIGHT: RangeInclusive<usize> = 2..=128;
-/// Within that, it is one for this many bands.
-const BANDS_A_TRANSFER: usize = 2;
+/// Within that, each kind may take one part in this many of the cache's memory.
+const IN_FLIGHT_SHARE: usize = 64;
 /// Cleaning takes the emptiest of this many segments that are worth it.
 const CANDIDATES: usize = 8;
 /// Cleaning begins once the segments in use could hold this many hundredths of the rows that they have.
@@ -108,6 +110,8 @@ pub(super) struct Log {
     busy: usize,
     /// How many ids its rows may have.
     pub ids: usize,
+    /// What its cache may take in all.
+    pub allowed_bytes: usize,
     /// A band has two to this power of them.
     band_bits: u32,
     /// The segment that each band is filling.
@@ -120,17 +124,16 @@ pub(super) struct Log {
     write_error: Option<String>,
 }
 
-fn checksum(seed: u32, row_and_value: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new_with_initial(seed);
-    hasher.update(row_and_value);
-    hasher.finalize().to_le_bytes()
+fn checksum(seed: u32, key: Key, value: &[u8]) -> [u8; 4] {
+    let of_key = hash((key.id() << u8::BITS) as u64 | u64::from(key.column()));
+    ((XxHash3_64::oneshot(value) ^ of_key) as u32 ^ seed).to_le_bytes()
 }
 
 /// A record's key and value, if it is whole.
 fn decode(seed: u32, record: &[u8]) -> Option<(Key, &[u8])> {
     let (sum, rest) = record.split_first_chunk()?;
     let (key, value) = rest.split_first_chunk()?;
-    (*sum == checksum(seed, rest)).then_some((Key(*key), value))
+    (*sum == checksum(seed, Key(*key), value)).then_some((Key(*key), value))
 }
 
 fn unusable(error: impl std::fmt::Display) -> TensorError {
@@ -154,6 +157,7 @@ impl Log {
             live: 0,
             busy: 0,
             ids: 0,
+            allowed_bytes: 0,
             band_bits: Key::MOST_IDS.ilog2(),
             open: FxHashMap::default(),
             unwritten: VecDeque::new(),
@@ -174,7 +178,8 @@ impl Log {
     }
 
     fn most_in_flight(&self) -> usize {
-        (self.bands() / BANDS_A_TRANSFER).clamp(*IN_FLIGHT.start(), *IN_FLIGHT.end())
+        (self.allowed_bytes / IN_FLIGHT_SHARE / self.segment_bytes)
+            .clamp(*IN_FLIGHT.start(), *IN_FLIGHT.end())
     }
 
     fn seed(&self, place: u32) -> u32 {
@@ -203,11 +208,9 @@ impl Log {
         let place = number * self.records + (start / self.record_bytes) as u32;
         let (seed, segment) = (self.seed(place), &mut self.segments[number as usize]);
         let bytes = segment.bytes.as_mut().and_then(Arc::get_mut).expect("the disk has not been given it");
-        bytes.extend_from_slice(&[0; 4]);
+        bytes.extend_from_slice(&checksum(seed, key, value));
         bytes.extend_from_slice(&key.0);
         bytes.extend_from_slice(value);
-        let sum = checksum(seed, &bytes[start + 4..]);
-        bytes[start..start + 4].copy_from_slice(&sum);
         segment.live += 1;
         self.live += 1;
         if (place + 1).is_multiple_of(self.records) {

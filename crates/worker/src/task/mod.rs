@@ -488,6 +488,7 @@ impl Task {
             may_preload.then(|| self.room_for_preloads().saturating_sub(self.chores.preloaded_bytes()));
         let room = room.unwrap_or(0);
         let volume = self.paging.as_ref().and_then(|it| it.volume_for(&order.chore, self.whole_bytes()));
+        let is_on_disk = volume.is_some();
         match order.chore {
             Chore::Copy(pass) => {
                 let base = self.lagging.take(shard);
@@ -520,6 +521,9 @@ impl Task {
                 };
                 self.chores.begin(order, (room, housing), self.now(), &mut self.shards, &mut self.outputs)
             }
+        }
+        if is_on_disk {
+            self.share_memory(shard.0);
         }
         // The leader keeps no room for unfinished copies either.
         if !self.streams.unfinished.received.is_empty()
@@ -556,7 +560,7 @@ impl Task {
         held + self.chores.coming_bytes() + self.streams.incoming_bytes() + set_aside
     }
 
-    /// Tells the shards that have no fixed size how much memory they may take, before a step of this workspace.
+    /// Tells the shards that have no fixed size how much memory they may take, before a step or a load of this workspace.
     #[inline]
     fn share_memory(&mut self, workspace: WorkspaceId) {
         match (&self.paging, self.memory_bytes) {
