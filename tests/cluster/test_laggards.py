@@ -147,6 +147,9 @@ def test_the_steps_start_again_when_every_machine_of_a_part_has_died():
         epoch, machines = job.workspace()["epoch"], {it.machine for it in job.cluster.nodes("compute")}
         victims = [pid for machine in sorted(machines)[1:] for pid in job.processes(machine, ["agent"])]
         with frozen(victims):
+            # All the earlier steps may have ended by now.
+            job.pending.append(job.step.submit({"shift": 0}))
+            eventually(lambda: job.workspace()["pending"] or job.workspace()["epoch"] > epoch)
             for pid in victims:
                 signals.send(pid, SIGKILL)
         job.run(100)
