@@ -176,8 +176,9 @@ def test_a_restore_shows_its_progress(cluster, capsys):
         return "Loading" in capsys.readouterr().err
 
     with cluster.session("progress") as session:
-        table = sw.Graph().variable("table", (3 << 20, 32), init=sw.init.uniform(0, 1))
-        step = session.compile(updates=table.scatter_add([0], np.ones((1, 32))))
+        # Rows this narrow are all filled in when the shard is loaded.
+        table = sw.Graph().variable("table", (12 << 20, 8), init=sw.init.uniform(0, 1))
+        step = session.compile(updates=table.scatter_add([0], np.ones((1, 8))))
         eventually(counts_down)
         eventually(draws_a_bar)
         session.drop_workspace()

@@ -180,6 +180,7 @@ def test_closed_graphs_and_dropped_workspaces_give_everything_back():
                 table = sw.Graph().variable("table", (2**20, 128), init=sw.init.uniform())
                 step = session.compile(updates=table.scatter_add(np.arange(1000), 1))
                 step.run()
+                session.compile(table.sum()).run()  # Its other rows take no memory until they are used.
                 assert resident() > empty + 500 * MIB
                 del step
                 eventually(lambda: [space["plans"] for space in cluster.status()["workspaces"]] == [0])
