@@ -42,9 +42,9 @@ One step of the real run, on busy hosts. Times are seconds after the last machin
 The planner's order has two faults of its own. Urgency is the longest path to the end of *this* step, so it does not know that the small tables and the first layers are needed first in the next: the largest and last layer's gradient is made first.
 And a machine's eight towers all run at once on its four cores, so none ends early.
 
-## Slices and priorities: built, and taken out again
+## A first try, on one box
 
-Both changes are in the history, and `512da646` takes them out. They gained nothing that we could show, and **neither has run on real machines.** No bit changed: all runs of one model had the same losses.
+Both changes are in the history, and `512da646` takes them out. They gained nothing that one box could show. No bit changed: all runs of one model had the same losses.
 
 **Pacing (`1e5f4e94`).** Priorities within a link would do little, since the queue that matters is the machine's cable, and the kernel holds it. So an agent leaves only about 4 MB unacknowledged over all its links, and 256 KB on each.
 Both windows grow with what has lately been acknowledged, so no speed is declared. The rest waits in the agent, oldest step first, and goes in slices. Frames under 48 KB overtake everything, and loopback is not paced.
@@ -67,12 +67,79 @@ The build was of before shares by speed. The box was shared, and the two worst r
 **The wrong guess** was that order matters whenever links are full. With equal machines the trace is already the hand's schedule: the second table's gradients end after 1.24 s, its update takes 0.26, its sums 0.43 and the towers 0.1 until their next gradients.
 Only a parameter machine's link decides that, and 30 MB of dense sums for the shards share it here, against 6 at full size. Order matters where *one sender* is the bottleneck, as in the real trace above.
 
-**What to do next,** in order:
+## The timetable
 
-1. Time both commits on 60 machines. By the real trace, pacing could bring the towers' start forward by up to 0.6 s behind a late machine. Shares by speed may have removed that machine by then.
-2. Give each send a rank that holds across steps. By step alone, the sums that only the shards wait for go before the next step's weights.
-3. Saves were not touched. Their bytes leave from the tasks, on sockets that the agent does not see, so they need a window that the agent lends them.
-4. Below 1.73 s, only smaller parts of tables or staggered machines help.
+Every exchange says who talks to whom, and `planner::overlap` now says what goes first. It replaces `predict::urgency`. Only a plan with a tensor of 1 MB between machines has any of this, so the main job's plans and sends are as they were.
+
+| Piece | What it does | The other option |
+|---|---|---|
+| Deadlines | Paths go on through a step's writes to the end of the next. They are walked backwards while each link's two directions are booked, so two tables on one link get different deadlines. A deadline is a fraction of a step, and compares across steps | The oldest step first, as above: sums that only shards wait for then go before the next step's weights |
+| The order in a tower | The same numbers: inputs' gradients, tables' gradients, and then each layer's from the first, each sent as it is made | Towers one after another. A machine's sum needs all eight, so that would only make its first gradients later |
+| Bundles | Small tensors share a message only within an eighth of a step | By round alone, a table's new rows had waited 0.33 s for the other table's, inside one machine |
+| Turns | All to all: each begins with the next machine. Few to many: one order for all, the slowest first, rotated in blocks | One order for all to all would leave half of the links idle. Reasoned, not timed |
+| Pacing | As above, but only for transfers that have deadlines | |
+| Grants | A machine that many send to hears offers, and lets 10 MB come at a time by deadline. The first quarter of its bytes needs no grant. A sender goes on alone after 2 s, so nothing depends on one | Senders alone cannot do it: on one box the first table was in after 0.84 s, and not 0.57, because quicker senders had begun the second |
+| Packing | 64 floats share their greatest exponent, and each keeps four bits of distance. No bit is lost. It is on once the agent has timed its full link at under 500 MB/s | Three bits would save 15% and not 12, but need a list of exceptions |
+| The exchange | Flat, with no other draft, if the weights take a link 50 ms | The forecast lets nothing overtake, and put direct and flat within 1% |
+| Owners | A slow machine, or one that has taken its towers, owns no weights, up to a third of all | |
+
+**A better schedule by hand.** If every parameter machine serves the compute machines in one order, those start up to 0.42 s apart, and the first table's gradients come in while the last still compute. A step is then the sums' way out, one tower
+as far as its tables' gradients, and one update: 0.88 + 0.3 + 0.2 s. A late machine's own link, with 148 MB after its gradients are made, gives about as much. So both loops are near 1.4 s, and only fewer bytes shorten both.
+
+### On 60 real machines
+
+The questions were whether order or pacing gains, and which exchange. These are single runs of 16 steps, one after another, with deadlines and pacing but no grants or packing. A machine's towers took 0.4 s.
+
+| Exchange | Deadlines | Pacing | Median ms between commits | |
+|---|---|---|--:|---|
+| Direct, as the forecast chose | No | No | 2,836 | |
+| Direct | Yes | Yes | 2,690 | |
+| Flat, weights alone | Yes | No | 3,525 | Links broke during its save, and four epochs ended |
+| Flat, weights alone | Yes | Yes | **2,457** | It had a save too, and no link broke |
+
+The last one's trace has the hand's order, but not its times. After the last machine's table gradients, in seconds:
+
+| | Should | Did | Why not |
+|---|--:|--:|---|
+| The first tables have all gradients | 0.1 | 0.25 to 0.57 | They shared their links with earlier machines' second tables. Round trips took 35 to 75 ms, and 1 to 8% of the bytes were sent twice |
+| Their sums leave | 0.25 | 0.3 to 0.83 | The same, and 0.26 s for the busiest table's update on a slow machine |
+| All sums have come | 1.15 | 1.74 | That one machine |
+| The last weights have come | 1.2 | 1.76 | A late machine's link carried 90 MB/s |
+
+Grants and packing were built for that. **The next sitting could not time them:** its hosts stole a quarter of the median machine's time and two thirds of the worst's, towers took 0.7 to 3.2 s, and a step took 4.3 s, or 2.8 in bfloat16.
+We had seven settings take turns within one run, every five steps. It outlasted its time limit, and its figures were lost. Its trace still showed three things.
+
+- With grants and packing, all of the last machine's table gradients were in after 0.32 s, where they had taken up to 0.86.
+- **A wrong guess:** that whatever is quick to send may go last. A table's gradient of 79 KB had a later deadline than the dense ones, waited 2 s behind those on the slowest machine, and held up every tower by 0.9 s. The smallest of what is needed together now goes first.
+- Forecasts of one plan had ranged from 1.0 to 4.3 s in the first sitting. We infer that an echo passes a capped link in a burst, or waits behind a step. Agents now report what their full links carry.
+
+That build's four steps with tables of 400,000 rows **equal their serial replay,** with one row in 52 of the largest variables compared. The replay took 6 minutes and 21 GB. The busiest machine sent 137 MB a step, and 65 in bfloat16, against 158 and 82.
+
+### On one box
+
+The capped model above, with queues of 4 MB, in one run in which settings took turns. Each figure is the mean of about five steps, so differences under 0.15 s mean little.
+
+| The machine's window, its link's, and the grants' | Packed | Seconds a step |
+|---|---|--:|
+| 4 MB, 256 KB, none | No | 1.87, 1.85 |
+| 4 MB, 256 KB, none | Yes | **1.60** |
+| 4 MB, 512 KB, 10 MB | Yes | 1.63 |
+| 1.5 MB, 256 KB, none | Yes | 1.80 |
+| 1.5 MB, 256 KB, 6 MB | Yes | 1.73 |
+| The same, and the first table waits for grants too | Yes | 1.82 |
+| 768 KB, 192 KB, 4 MB, and it waits too | Yes | 1.96 |
+
+Packing gains its eighth, and smaller windows lose. Earlier, with queues of 300 KB and no packing, single runs took 1.94 s with deadlines and pacing, 2.21 with deadlines alone, and **1.76 with neither.**
+A run in which a holder and a compute machine were frozen, and another was killed, equals its serial replay.
+
+**Grants have shown no gain by themselves that is beyond doubt.** Twelve equal senders are not the case that they are for. They are the first thing to time, and to take out if they do not win.
+
+### Not done
+
+- **Saves do not give way.** The store took 260 MB/s in all, so a save has a fifth of each holder's link for 46 s. Here its bytes wait in a gateway on the same machine, for seconds, so holding them back for part of a step would change nothing.
+- **Few bytes need not travel.** Hot rows are in nearly every bag, and a bag's sum has one order, so no part of it can be made early. Columns cannot be updated apart under row-wise Adagrad. Small tables could go through owners, for about 10 MB of a holder's 110.
+- **Shares by speed pay only for a machine at about a third of its speed,** since each block that moves sends another 64 MB of gradients. At half speed the remedy is the order and the owners above.
+- **The two epochs that had ended with no cause** were no broken link, suspicion or lost machine, which are all logged. A step that was refused memory is the likeliest, with 8 in flight where 4 fitted. Each epoch now logs its cause.
 
 ## The first step
 
@@ -93,3 +160,5 @@ Three runs on the same machines, one after another, took 29.6, 23.9 and 16.9 s f
 
 So 8 s needs a first step that does not wait for rows that it will not touch: a shard that makes unwritten rows when they are read, keeps written ones aside, and fills itself in the background. Rows are scattered, so making a page at its first use would not do.
 Touching an agent's memory while it is idle would only move the time, and take memory that no job has asked for.
+
+**Since then** shards [no longer fill rows](rows-on-disk.md) that nothing has written, and this step has one draft where it had three. On very busy hosts, building and compiling took 2.4 and 2.7 s, and the first result came after 10.0 and 10.7. The step itself was 7.6 s of that.
