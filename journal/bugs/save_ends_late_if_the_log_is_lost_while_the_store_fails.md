@@ -8,4 +8,4 @@
 
 **Likely cause.** The client cannot tell that the first wait was for a fault and not for work, and the masters that could have said so have forgotten it. No fix was tried.
 
-**Test.** `a_save_ends_in_time_if_the_log_is_lost_while_the_store_fails`, in the simulator's `tests/seeds.rs`.
+**Test.** `a_save_ends_in_time_if_the_log_is_lost_while_the_store_fails`, in the simulator's `tests/seeds.rs`. The seed itself stopped showing it when plans gained backups, with nothing mended. So the test runs its scenario with other delays: 2 of 600 broke the bound, the worse after 34.6 s.

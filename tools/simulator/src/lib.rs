@@ -26,7 +26,7 @@ use stepwise_encoding::Encoding;
 pub use checks::Violation;
 pub use run::{Case, Outcome};
 pub use scenario::Family;
-pub use sweep::{Summary, replay, sweep, sweep_with_hashes};
+pub use sweep::{Summary, neighbours, replay, sweep, sweep_with_hashes};
 
 /// A value as another release, or a reader of the disk, would have it.
 fn over_the_wire<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {

@@ -78,7 +78,7 @@ fn sweep_recording(
     let next = || cases.lock().expect("nothing panics with it").next();
     let work = || {
         while let Some(case) = next() {
-            let outcome = run(case, recording);
+            let outcome = run(case, 0, recording);
             let mut summary = summary.lock().expect("`progress` has panicked");
             summary.add(case, outcome);
             progress(&summary);
@@ -90,7 +90,12 @@ fn sweep_recording(
 
 /// Runs one seed exactly as [`sweep`] does, and keeps its trace.
 pub fn replay(case: Case) -> Outcome {
-    alone(|| run(case, Recording::Lines))
+    alone(|| run(case, 0, Recording::Lines))
+}
+
+/// Runs one seed's scenario again and again with other delays, since any change of timing can steer a lone seed past a rare bug.
+pub fn neighbours(case: Case) -> impl Iterator<Item = Outcome> {
+    (0..).map(move |jitter| alone(|| run(case, jitter, Recording::Nothing)))
 }
 
 /// In a pool of one, the serial interpreter never hands work to another thread.

@@ -2,7 +2,7 @@
 
 use stepwise_protocol::coverage::Probe;
 use stepwise_simulator::Family::*;
-use stepwise_simulator::{Case, Family, Summary, replay, sweep, sweep_with_hashes};
+use stepwise_simulator::{Case, Family, Summary, neighbours, replay, sweep, sweep_with_hashes};
 
 /// Runs the seeds, and fails if any of them breaks a promise.
 #[track_caller]
@@ -377,13 +377,12 @@ fn a_save_behind_failing_steps_ends_in_time() {
 #[test]
 #[should_panic(expected = "known issue: save_ends_late_if_the_log_is_lost_while_the_store_fails")]
 fn a_save_ends_in_time_if_the_log_is_lost_while_the_store_fails() {
-    let summary = sweep(Upgrades.cases([1_610_010_105]), 1, |_| {});
-    let violations = format!("{:?}", summary.violations);
-    assert!(summary.violations.is_empty() || violations.contains("waited 32.1s"), "{violations}");
-    assert!(
-        summary.violations.is_empty(),
-        "known issue: save_ends_late_if_the_log_is_lost_while_the_store_fails"
-    );
+    // About one in 300 shows it.
+    let mut outcomes = neighbours(Case { family: Upgrades, seed: 1_610_010_105 }).take(3000);
+    if let Some(violation) = outcomes.find_map(|it| it.violation) {
+        assert!(violation.promise == "bounded" && violation.detail.contains("'s Save at"), "{violation:?}");
+        panic!("known issue: save_ends_late_if_the_log_is_lost_while_the_store_fails");
+    }
 }
 
 #[test]
