@@ -34,7 +34,7 @@ We also weighed recording the names that the checkpoint had at the time. But Mon
 **What stays.** `warm("prod")` twice is one source, however far `prod` has gone on, since that is a restart.
 
 **A fork** runs its source's program, so at first it was not checked. Its variables now carry how they first began, and the last seven forks that they have been through. A warm start passes if it names any of those.
-The nearest fork alone would not do: `sw.evaluate` forks a trial, whose program names the checkpoint that the trial came from. Forks that an earlier release made have no such record, and still pass.
+The nearest fork alone would not do: `sw.evaluate` forks a trial, whose program names the checkpoint that the trial came from. Our first rule refused the example of a week, whose program names *its own* workspace, which in a fork is another. Forks that an earlier release made have no such record, and still pass.
 
 ## A compaction
 

@@ -133,6 +133,19 @@ def test_a_fork_takes_a_warm_start_from_any_checkpoint_that_it_comes_from(worksp
         assert train(session, sw.init.warm(prod.workspace)) == 102
 
 
+def test_a_fork_runs_a_program_that_once_reshaped_its_own_last_save(workspace):
+    def reshaped(session):
+        return sw.init.warm(session.workspace, moved={"w": sw.init.columns(range(4))})
+
+    save(prod := workspace(), 100)
+    prod.drop("w")
+    assert train(prod, reshaped(prod)) == 101
+    trial = fork_of(workspace, prod)
+    assert train(trial, reshaped(trial)) == 102
+    again = fork_of(workspace, trial)
+    assert train(again, reshaped(again)) == 103
+
+
 def test_the_record_is_in_the_store(tmp_path):
     with sw.local(1, 1, store=tmp_path) as cluster:
         source, trial = cluster.session("prod"), cluster.session("trial")

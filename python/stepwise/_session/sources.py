@@ -83,6 +83,9 @@ def refuse_changed(session: Session, built: BuiltStep) -> None:
 
     def is_same(info: VariableInfo, source: dict[str, Any]) -> bool:
         (first, *forks), saved = (*info._before_fork, info.provenance), source.get("Checkpoint", {})
+        if forks and forks[0] and saved.get("workspace") == session.workspace and not saved["checkpoint"]:
+            # Where the variable began, the program's own workspace was that one.
+            source = {"Checkpoint": saved | {"workspace": forks[0].workspace}}
         if began_from(first, info._named_source, source) if first else info.name in optional:
             return True
         if not forks:
