@@ -284,7 +284,8 @@ def test_narrow_rows_that_share_their_marks_are_saved_cut_and_moved_exactly(dtyp
 
 def test_the_answers_to_reads_are_counted(tasks):
     table = sw.Graph().variable("table", (112, MIB // 4), init=1.0)
-    tasks.session.read(table, [0])
+    for row in range(112):  # A row takes no memory until it is written.
+        tasks.session.write(table, 2.0, rows=[row])
     with suppress(sw.Overloaded), ThreadPoolExecutor(32) as pool:
         list(pool.map(lambda _: len(tasks.session.read(table, [0] * 8)), range(96)))
     assert tasks.growth() < LIMIT * 5 // 4
