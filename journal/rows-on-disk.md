@@ -44,7 +44,7 @@ In place, a row is smaller than a sector, so an eviction reads and then writes: 
 - **A record's checksum covers its row, its place and how often its segment has been filled.** So a write that the disk drops is found too. A task that loses a row says nothing more and ends (`Task::outputs` is the one gate), which is
   a crash like any other. An error for just that read would have left a shard that can never be saved.
 - **A full disk loses nothing.** The segments stay in memory, undoing and reading go on, and writes fail with the cause until a retry succeeds.
-- **The leader is told a larger memory:** half of the free disk, and at most 16 times the real one. That needed no change of protocol or of placement. See below for what it costs.
+- **The leader is told a larger memory:** half of the free disk, and at most 16 times the real one. `TaskSpec::disk_bytes` says how much of that is not for steps.
 
 **The first log stopped training at each save.** It filled one segment at a time, of up to 1 MiB, so a segment had rows from all over the shard. A save goes in order of rows, and so read each row by itself:
 every miss since the last save, once more. The rate fell from 28 steps a second to 1 or 2, for the rest of the run. The comparison of stores had no saves, and could not show it. Now each *band* of about 2 MiB of rows fills 16 KiB segments of its own, and
@@ -55,7 +55,7 @@ synchronous, so writing every row went from 250 MB/s to 35. Growing the file ahe
 
 The first guess at the monitor's pause was to lay only writes beside the reader. But a reader now runs at the last committed version, and so made a copy of its own. Lending old versions mended that.
 
-## What it does
+## The first cut's figures
 
 The runs are of an eighth of the main job, on ten cores of a busy box, optimized without LTO: `stepwise bench larkspur --parameter-tasks 4 --compute-tasks 50 --machines 4 --masters 1 --shard-mb 125`.
 The full size has not been run with a disk, nor have drifting or uniform ids been timed in the engine.
@@ -72,15 +72,57 @@ A cache of a whole quarter of the rows would need about 3,500 reads a step, by t
 
 Beside a monitor that takes the norm of a 4 GB table each second, the longest pause was 0.08 s and 0.18 s in two runs, or 0.17 and 0.61 of the norm's own time. A task grew by 0.3 and 0.5 GB, and not by 2.
 
+## One transfer for a table and its state
+
+An id that misses in the table misses in its accumulator too. One wide record for both was the first idea, but the two are loaded from separate parts, so each row of a recovery would have been read back and rewritten.
+So they are *columns* of one cache, with an index each. A row leaves memory with its mates, and they are appended side by side. A miss also loads any mate that lies beside it. Nobody declares this: shards of one workspace with the same ids and
+width share a cache, and a mate that is busier stays. After a load the columns lie apart until each id has been trained once.
+
+A cache is keyed by the variable's own ids, and a shard is a view of some. So a cut or a join moves no row.
+
+These are single runs of the same eighth of the main job, with 62.5 MB for each task, on a disk that gave 117,000 to 159,000 reads a second and that builds were sharing:
+
+| Change | Steps a minute | A task's peak |
+|---|---|---|
+| The first cut | 1,162, 1,291 | 105 MB |
+| Mates together | About 2,900 | Over 100 MB |
+| The cache gives way by the kernel's count | 586: it fell to 1.6 steps a second at the first save | 60 MB |
+| The clock passes over rows that are being read, and pinned rows spill early | 941 | 61 MB |
+| The allocator is purged before the cache shrinks. A save's slices had left 18 MB in it | 1,277 | 60 MB |
+| The cache shrinks only past a margin (no saves) | 1,359 | 60 MB |
+| A miss of the running step goes before the reads ahead | 1,467 | 63 MB, so the margin went from 10% to 15% |
+
+**The wrong guess** was that shrinking, which waits for reads, left the disk idle for over a third of the time. It was the order of loads: a task finished them oldest first, so one late miss waited for fourteen steps of reads ahead, and nothing was asked meanwhile.
+
+A fixed share for the cache could not hold the limit: at this size the steps' region takes 12 MB, the indexes 8, and the allocator and the log's buffers about 15. So the task reads `/proc/self/statm` every 10 ms, and the cache has what is left.
+The count is of anonymous pages and the task's own region. It leaves out what the task has mapped of its agent's region, which was 16 MB, and the page cache of spilled old rows.
+
+FINAL
+
+## On real machines
+
+One run, with four parameter machines that each had 2 GB of rows and 500 MB, and 24 towers. Its client was cut off by the script before it wrote its figures, so these are from the logs, and it was not replayed. A rehearsal on one box, with the same
+faults, equalled its replay.
+
+| | Measured |
+|---|---|
+| The disks | 138,000 to 151,000 random reads a second, 3.3 to 4.8 GB/s of writes, and only 24 GB free |
+| Training | About 5,600 steps a minute, over 40 s. The tasks peaked at 468 to 493 MB, with their executable's pages |
+| A bare read of 2 GB from the store | 7.0 s |
+| A machine killed for good | The leader waits 45 s for it (`shard_grace`). The load had not ended 16 s later, when the next fault came |
+| Every process killed and started again | Steps again after about 18 s, with 4 GB loaded on one machine: 1.3 times the bare read |
+
+So a machine is offered 12 GB of rows, and 1.2 TB needs at least 100 of them, with some to spare. The run is `stepwise bench larkspur --connect ... --memory-share 0.25 --shard-mb MB --record FILE`, on agents with `--disk`.
+
+A load on one box, where the store and the log share a disk, went from 330 to 480 MB/s once its writes in flight followed the cache's memory and not the log's size. That is an eighth of a bare read there. A task of 375 MB peaked at 117.
+
 ## What is missing
 
-- **Old versions still use the old spilling** (`shard::{spill, eviction, replaced}`, `executor/memory`), to `TMPDIR`. A snapshot should become a layer in the same log: it would keep a record's place in place of the row's bytes, and cleaning would move it.
-  The old code also serves tasks with no `--disk`, so that needs a default folder first.
-- **The leader cannot tell disk from memory.** `TaskSpec` needs a field for it. Until then the status shows the sum, a large intermediate tensor may be planned where it does not fit, agents on one disk each count all of it,
-  and a table counts at its declared size. So a capacity of 2^31 is free for a shard's values but is not yet admitted, and the shard's bitmaps would take a bit a row. `Occupancy` is the way to tell the leader.
-- **Unwritten rows are free only with a disk,** for shards beyond a quarter of the memory. `Layer` works without one, but lookups of unwritten rows are slower than a tensor's.
+- **Old versions still use the old spilling** (`shard::{spill, eviction, replaced}`, `executor/memory`), to `TMPDIR`. A snapshot should become a column of the same cache. The old code also serves tasks with no `--disk`, whole values that steps replace, and
+  each user's share of the disk, so all three need a place in the log first.
 - **A step cannot use all the rows of a shard that is larger than its task's memory,** and a `session.write` of over a sixty-fourth of a shard goes through the old spilling, which refuses over four times the memory. Both need to go in slices, as does `top_k`.
-- **A cut or a join of a shard on disk copies it in one turn.** At gigabytes the task would be taken for stuck. A new copy by stream stores every row, since it is not told the initializer.
-- **The cache has about half of the memory.** With memory for a quarter of the rows it holds an eighth: the index takes an eighth of the memory, the log's buffers a tenth, and steps are left a quarter.
-- **A table and its optimizer's state miss separately,** for the same ids. One record for both would halve the reads.
-- The simulator's disks flip bits, drop writes and fail reads. A full one is tested on a shard, and was tried once on a cluster: the step failed with the cause in 0.02 s, a save and a read worked, and training went on with the same bits. A stalled one has not been tried. The guides do not mention `--disk` yet.
+- **Steps do not resume on the rows that they need** while the rest of a shard loads, and a load could begin during the leader's 45 s of grace.
+- A save reads the disk on the task's own thread. On the real machines one had not ended after 10 s.
+- Agents on one disk each count all of it, and the status does not tell disk from memory.
+- A join of shards that came to a task while another copy of their rows was there still copies them in one turn. A new copy of a plain table stores every row.
+- The simulator's disks flip bits, drop writes and fail reads. Full and stalled ones are tested only on real processes, beneath the real driver (`tests/cluster/faulty_disks.py`).

@@ -152,6 +152,17 @@ def test_pending_gradients_stop_at_a_quota_and_can_then_be_applied(shared, is_ke
     train(step, 32_000, times=4)
 
 
+def test_a_table_of_billions_stops_at_a_quota_and_can_still_be_read(shared):
+    shared.allow(user="bob", memory=30_000_000)
+    g, session = sw.Graph(), shared.session("bob", user="bob")
+    found = sw.nn.KeyedEmbedding(g, "table", 2**31, width=64, init=1)(g.input("ids", (None,), "int64"))
+    step, lookup = session.compile(updates=sw.optim.SGD(0.1).minimize(found.sum())), session.compile(found)
+    with pytest.raises(sw.PlacementError, match="its rows do not fit in the memory quota"):
+        for first in range(0, 200_000, 5000):
+            step.run({"ids": np.arange(first, first + 5000)})
+    assert first > 50_000 and lookup.run({"ids": [7]}).value.all()
+
+
 def test_one_large_batch_counts_against_a_quota_only_where_it_is(shared):
     """It would pass the quota if it were counted in each stage that it has been through."""
     shared.allow(user="bob", memory=36_000_000)

@@ -1,6 +1,6 @@
-//! Counts what tables' pending gradients really store, and holds them to their owner's quota.
+//! Counts what tables' pending gradients and elastic tables really store, and holds them to their owner's quota.
 //!
-//! They are sparse variables, which grow as steps run. Tasks report their sizes, and those go in their declarations, where all
+//! They are variables that grow as steps run. Tasks report their sizes, and those go in their declarations, where all
 //! that asks for a shard's size finds them.
 
 use std::collections::BTreeMap;
@@ -41,7 +41,7 @@ impl Context {
         self.tenants.have_grown.entry(id).or_default();
     }
 
-    /// Checks that a step would add no pending gradient in a workspace that those have taken past a quota.
+    /// Checks that a step would add no pending gradient, and write no elastic table, in a workspace that those have taken past a quota.
     ///
     /// Rule: a step that only applies them may always run, since that is how their memory is freed.
     pub fn check_pending_gradients(&mut self, id: WorkspaceId, step: &Step) -> Result<(), Wait> {
@@ -57,11 +57,14 @@ impl Context {
         for node in step.graph.nodes() {
             if let Op::Update(variable, _) = node.op
                 && let declared = step.graph.variable(variable)
-                && self
-                    .metadata(id)
-                    .variable(&declared.name)
-                    .is_some_and(|(_, it)| it.declaration.variable.is_sparse())
-                && !node.inputs.last().is_some_and(|value| adds_nothing(step.graph.node(value.node)))
+                && let Some((_, entry)) = self.metadata(id).variable(&declared.name)
+                && let is_pending = entry.declaration.variable.is_sparse()
+                && match is_pending {
+                    true => {
+                        !node.inputs.last().is_some_and(|value| adds_nothing(step.graph.node(value.node)))
+                    }
+                    false => is_beyond_its_least(&entry.declaration),
+                }
             {
                 // A rollback changes what the shards hold, so they must be measured again.
                 let generation = self.metadata(id).generation();
@@ -71,9 +74,15 @@ impl Context {
                 if self.now - since < MEASURED_WITHIN {
                     return Err(Wait::Busy);
                 }
+                let (what, advice) = match is_pending {
+                    true => (
+                        "pending gradients",
+                        "`session.apply_pending(step)` frees them, and a shorter delay or a smaller batch needs less",
+                    ),
+                    false => ("its rows", "It can still be read"),
+                };
                 return Err(Wait::Hopeless(Error::Placement(declared.blame(format!(
-                    "pending gradients do not fit in the memory quota of {whose}: {used} of {quota} bytes are in use. \
-                     `session.apply_pending(step)` frees them, and a shorter delay or a smaller batch needs less"
+                    "{what} do not fit in the memory quota of {whose}: {used} of {quota} bytes are in use. {advice}"
                 )))));
             }
         }
@@ -81,10 +90,10 @@ impl Context {
     }
 }
 
-/// Whether it is sparse, and counts for more than it did when it was made.
+/// Whether it grows, and counts for more than it did when it was made.
 fn is_beyond_its_least(declaration @ Declaration { variable, .. }: &Declaration) -> bool {
     let sharding = variable.sharding();
-    variable.is_sparse()
+    variable.grows()
         && (0..sharding.shards).any(|shard| {
             variable.shard_bytes(shard)
                 > Occupancy::least_bytes(sharding.range(shard).len() as u64 * declaration.row_bytes())

@@ -1,0 +1,57 @@
+# Rows that were never written
+
+A shard was filled when it was made. `dlrm` spent most of its 17 s before the first step on clearing 97 GiB, and a table by key cost its whole capacity, so users had to grow it.
+Mapping the memory lazily does not help, since ids touch every page.
+
+## Two promises
+
+| Option | Why not, or why |
+|---|---|
+| Count every table by what it stores | A plain table that cannot fit would fail hours into training, and not at `compile` |
+| Decide by the shape | The main job's true size has more rows than a table by key of 2^31 |
+| **Plain tables keep their room. A table by key of over 2^26 rows is declared *elastic*** | Smaller tables keep their guarantee, their speed and their exports' format |
+
+**A plain shard is packed.** It has a tensor of its whole size, whose pages are untouched, and its written rows lie at the start, behind an index. A layer in chunks of its own would have needed twice the memory to become a tensor, which
+any whole read or write needs. Packed rows are unpacked in place instead, from the last row down: the last slot fills each hole, so the packed rows never reach the unpacked ones. That goes in slices, when a step uses the whole shard or once a quarter is written.
+
+**Packing is not free.** On the main job with shards of 66 MB (filled) and 68 MB (packed), in turns for 6 s on a very busy box, a step cost the parameter tasks 2.3, 2.3 and 2.4 core-ms against 4.7, 6.2 and 5.2. That includes the first write of each row and the unpacking,
+which filling pays before the first step. The rates were 4,534, 5,932 and 5,674 steps a minute against 5,908, 4,512 and 5,116, and the first step came after 0.5 to 1 s against 0.3. With shards of 1 GB the index took 17% of a task's time, and fresh pages 16%.
+So shards under 64 MiB, which fill in a moment, are not packed. The main job's are of 50 MB, and run the code that they ran before.
+
+**An elastic shard** has chunks, or a disk, and its task reports what it stores, as for pending gradients. A write that would take the task's shards past three quarters of its memory fails, and so does any once its owner is past a quota. All else that went by the declared size had to follow:
+
+| What | At 2^31 rows it would have taken | Now |
+|---|---|---|
+| Marks of changed rows | 256 MB, up to nine times for each variable | Roaring bitmaps, until one bit in 32 is set |
+| A pinned version | 2 KB for each row | Blocks that span more ids, the sparser the shard |
+| A new copy, a full save, a warm start | Every row | Stored rows. A full save still needs the initializer |
+| An export | 275 GB | Lists of ids and rows, in format 3. A delta reads both checkpoints in full |
+
+## 10 million keys
+
+Rows of 32 floats with Adagrad, on four parameter tasks and ten cores, optimized without LTO. A step has 53,000 keys, by Zipf's law.
+
+| | 2^24 | 2^31 |
+|---|---|---|
+| The tasks' memory | 5.4 to 5.5 GB | 4.4 to 4.7 GB |
+| The first save | 1.6 s, 2.9 GB | 2.1 to 2.5 s, 3.7 GB |
+| An export of the weights | 2.6 and 2.8 s, 2.3 GB | 2.6 and 3.1 s, 2.1 GB |
+| A step, with the standard hash map and a mark at a time | 5.6 ms | 15.4 to 16.9 ms |
+| A step, with a table that can be prefetched, and marks sorted and merged in lots | | 9.7 ms |
+| The same, while the box had a load of 100 | 9.4 to 11.8 ms | 16.7 to 25.1 ms |
+
+Before those two changes the index took 40% of the parameter tasks' time, and the marks 30%. They were not timed apart.
+
+## Two cliffs of tables by key
+
+With `evict_idle` and 30% of new keys, a step took three times as long, since eight stamps were fetched for each absent key. They are now fetched only for buckets that have more new keys than free rows, and the ratio was 1.36 in one run.
+A table that is full gains nothing, and one task still admits all keys. Admitting on each shard needs the stamps in rows of a bucket, which changes what is stored.
+
+Compiling 400 tables by key took 12 times as long as 400 plain ones. Asking the graph once for all tables' updates removed the last square, about a sixth of that. The rest is fifty operations and eleven variables a table, built in Python and planned.
+
+## What is missing
+
+- `top_k`, `grow`, a read of the whole table and a one-file export still go by the capacity. The first two are refused at 2^31 with a `PlacementError`.
+- A warm start is elastic only from an elastic table of the same capacity.
+- The leader does not move an elastic table's shards to tasks that have more room.
+- Cutting a packed or an elastic shard in memory copies its rows in one turn.
