@@ -97,7 +97,17 @@ These are single runs of the same eighth of the main job, with 62.5 MB for each 
 A fixed share for the cache could not hold the limit: at this size the steps' region takes 12 MB, the indexes 8, and the allocator and the log's buffers about 15. So the task reads `/proc/self/statm` every 10 ms, and the cache has what is left.
 The count is of anonymous pages and the task's own region. It leaves out what the task has mapped of its agent's region, which was 16 MB, and the page cache of spilled old rows.
 
-FINAL
+As it ended, with every row written first, on a busy box. The reads a second were measured just before each run:
+
+| Ids | Steps a minute | Reads a second | Share of the limit | A task's peak, of 62.5 MB |
+|---|---|---|---|---|
+| Zipf, for 18 s with a save. The first equalled its replay | 2,051, 1,532, 1,651 | 171,000, 137,000, 125,000 | 70%, 65%, 77% | 57, 57, 56 |
+| Drifting, for 10 s | 1,575 | 150,000 | 61% | 56 |
+| Uniform, for 8 s | 262 | 120,000 to 150,000 | About 50% | 59 |
+
+The limit for the first two is that of the first cut: 3,500 reads a step, by a cache of a quarter of the rows. That is generous now. A perfect cache of that size, with mates together, would need 1,240, and the runs have 18% to 27% of that.
+For uniform ids it is the perfect cache's 15,600. What stands in the way is that the cache has only about a sixteenth of the rows in so small a task, for which a perfect one needs 2,700 reads, and that a save costs a third of the rate while it lasts.
+The full size, whose tasks would have 25 MB each, has not been run.
 
 ## On real machines
 
