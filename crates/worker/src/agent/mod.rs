@@ -200,6 +200,11 @@ impl Agent {
         self.executor.is_live(key)
     }
 
+    /// Panics if it keeps a run of a step that it knows to have ended. A laggard's memory would then grow with every step.
+    pub fn assert_invariants(&self) {
+        assert!(self.executor.runs_only_live_steps(), "an agent runs a step that has ended");
+    }
+
     /// The machines that it needs links to.
     pub fn peers(&self) -> BTreeSet<MachineId> {
         self.plan_peers().into_iter().chain(self.relaying.peers()).collect()

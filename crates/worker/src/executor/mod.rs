@@ -363,6 +363,11 @@ impl Executor {
         is_live(&self.standings, key)
     }
 
+    /// Whether every step that it is running is live.
+    pub fn runs_only_live_steps(&self) -> bool {
+        self.runs.iter().all(|(_, run)| self.is_live(run.key))
+    }
+
     /// Wakes the instructions that wait for a version which the shard now has.
     pub fn version_arrived(&mut self, workspace: WorkspaceId, shard: ShardId, version: Version) {
         let waiters = self.blocked.remove(&(workspace, shard, version));

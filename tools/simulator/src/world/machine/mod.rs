@@ -296,6 +296,7 @@ impl Machine {
         self.next_tick = env.now() + TICK;
         self.ticks += 1;
         self.leader.tick(&self.join, env).into_iter().for_each(|event| self.hear_leader(event, env));
+        self.agent.assert_invariants();
         self.mesh.tick(env);
         self.mesh.send_queued(|key| self.agent.is_live(key), env);
         self.agent.send_deferred();
