@@ -47,6 +47,25 @@ The family `laggards` has pairs and backups under freezes, deaths, cancels and c
 so its restart went unnoticed, and the new task lacked the program. We had expected the first bug in the waking of backups. Another hang took about 3,500 seeds: **an abort went to an excused machine that was back, but not yet in the epoch.** It never answered, and the next plan that needed it waited for ever.
 Two more seeds failed only because the family mixed crashes with a store that is spoilt for good, which is sound only without them.
 
+After both fixes, 4,000 fresh seeds passed. `scripts/remove-rules` has eleven rules for backups, and each removal is noticed. Most are noticed rarely, so the family could aim its faults better.
+
+| Rule removed | Seeds that fail, of 300 |
+|---|--:|
+| An attempt's gaps add up | 4 |
+| A machine is absent until it has the plan and the epoch | 2 |
+| One that may have lost its part stays out | 1 |
+| A guest's tasks are in the plan | 1 |
+| The watermark reaches every machine | 2 |
+| No abort goes to a machine that is not in the epoch | 1 of 600, which included the seed that found it |
+| Senders keep what a sleeping backup may need | 18 |
+| A woken host tells its senders | 1 |
+| A backup is woken even with no quorum | 3 |
+| A process remembers which steps it has launched | 242 |
+| A run that the watermark has passed is dropped | 72 |
+
+The last went unnoticed in 1,200 seeds at first, since a plan's end clears its runs too. Simulated agents are now checked at each tick. Keeping only a late duplicate as if it were early still goes unnoticed, since the next watermark frees it.
+No seed has a shortage or a disagreement: those have scripted tests alone. Nor was the signal behind a check that feeds no write removed.
+
 ## Holders, which nothing covers
 
 Once compute machines were covered, two of ten real parameter machines set the pace: 27.2 ms a step with them and 19.7 without. Their wakes were 0.5 to 1.1 ms late against a median of 0.02, for minutes. That makes no straggler, and no step 40% slower than usual.
