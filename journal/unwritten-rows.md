@@ -44,10 +44,10 @@ Before those two changes the index took 40% of the parameter tasks' time, and th
 
 ## Two cliffs of tables by key
 
-With `evict_idle` and 30% of new keys, a step took three times as long, since eight stamps were fetched for each absent key. They are now fetched only for buckets that have more new keys than free rows, and the ratio was 1.36 in one run.
+With `evict_idle` and 30% of new keys, a step took three times as long, since eight stamps were fetched for each absent key. They are now fetched only for buckets that have more new keys than free rows, and the ratio was 1.36 and 1.13 in two runs.
 A table that is full gains nothing, and one task still admits all keys. Admitting on each shard needs the stamps in rows of a bucket, which changes what is stored.
 
-Compiling 400 tables by key took 12 times as long as 400 plain ones. Asking the graph once for all tables' updates removed the last square, about a sixth of that. The rest is fifty operations and eleven variables a table, built in Python and planned.
+Compiling 400 tables by key took 12 times as long as 400 plain ones. Asking the graph once for all tables' updates removed a square that was about a sixth of that, and one run then gave 6.5. The rest is fifty operations and eleven variables a table, built in Python and planned.
 
 ## What is missing
 
