@@ -93,6 +93,14 @@ A line through all the commits would be a quarter too low for those. Over 16 rec
 
 With a frame at 80 µs and a free scale for each number of machines, the error is 11.6% with no charge, 8.0% at 2, 7.2% at 4 and 9.5% at 8. The least is at 3.6, which is the new value. Anything from 2 to 6 is as good within the noise.
 
+## The defaults
+
+`16f2ae6e` took turns with `3369f216` on the busiest hosts yet, where bare frames on the steadiest 24 took 19.1 ms. It has other changes too. These are the first two turns, in steps a minute, new against old.
+On all tasks they were 1,349 against 794 and 1,630 against 888. On the planner's choice they were 1,838 against 1,261 and 1,887 against 1,826. Two runs equal their replays.
+
+On one calm box of ten cores, with 28 machines and a debug build, the default took no backups in three runs of three. With each of 16 machines frozen for a tenth of the time, a step took 1.55, 2.12 and 1.97 times a calm one, at a load of about 100.
+The full-size job was not timed on one box, calm or stalled, and its variations were only checked against their replays.
+
 ## Not done
 
 - An owner that dies or stalls is not covered, and ends an epoch as before. A model on recorded stalls gave spare owners 2% once owners are the steadiest, so they were not built.
