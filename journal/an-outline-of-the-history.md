@@ -25,9 +25,9 @@ Those ask for the outline up to a step, or after one. The history is a tree, so 
 
 Those steps read a dataset, and take 2 bytes each. Fed ones take 18, since each is other work. With 50 million of those, in one run of `3369f216`, a new leader took 0.56 to 0.66 s, a lost log 20.7 s and 5.5 GiB, and a restart of all the masters 37.8 s, which outlasts a call.
 
-So a new leader needed no change, and nothing in a master's recovery was changed. Two things would shorten the other cases, and neither is built.
+So a new leader needed no change. Of two things that shorten the other cases, the first is now built.
 
-- `Packed::lines` goes into the log as a CBOR array with an item for each byte. A master took 9 to 15 s to load 900 MB of them, which fits that, though we took no profile. One release must read a byte string before the next can write it.
+- `Packed::lines` went into the log as a CBOR array with an item for each byte. A master took 9 to 15 s to load 900 MB of them, which fits that, though we took no profile. It is now one string of bytes, once the log is at version 13, which serde learns through a thread-local. With 50 million fed steps a restart of all the masters went from 41.8 s to 15.3, and a lost log from 22.4 s to 7.9, in one run each.
 - The store's files of history take 50 bytes a step. A bucket that gives under 100 MB/s would pass the bound at this size.
 
 **What failed.** The first version gave a key that does not count as a series of one. With 150,000 random keys a loop then took 3.5 s and 185 MiB to start, where the last release took 1.2 s and 62. They now come as they did: 1.7 s and 64 MiB, in the slower build.

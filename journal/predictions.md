@@ -29,6 +29,7 @@ It is also the workers' permission: they write only where it begins with the ste
 
 `stepwise bench predict` scores 8 million of Larkspur's examples. On ten cores of a busy host, with a table of 1 GB, it first made 0.7 to 0.9 million a second on 35% of them. PyTorch, with a process a core over one shared table, made 0.6 to 0.9 million.
 With half of the files, a parameter task for each core gave 1.5 to 1.7 million and 47%. The longest gaps were then at the files' ends, since the look at the history waited for its session's steps. On a second session it was 1.6 to 1.8 million and 75%.
+On 32 cores and the whole table, nine rounds made 1.3 to 2.4 million on 55 to 83%, and the three that the host left alone 2.1 to 2.4 million on 76 to 83%. PyTorch was not run there, nor in turns with the last form.
 
 ## What is left
 

@@ -26,6 +26,8 @@ Each read also copied every variable's version into its `Cut`. It now takes only
 
 That is short of 10,000. Those clients are bound by their own round trips, on a host that also gave the old build less than its usual 12,500. With 32 the rates were 19,400, 17,400 and 19,600 beside 0, 160 and 4,000 shards, and the leader took about 65 µs for each read (one run).
 
+On a box of 32 cores, with no further change, three runs gave 7,100, 6,700 and 3,100 with no other shard, and 6,500, 6,000 and 4,300 beside 4,000. One client alone takes 0.3 ms a read, of which Python has 0.06. A score beside training took 2.6, 3.5 and 4.1 ms there.
+
 ## A score waited for sixteen writers
 
 **Problem.** A step that writes nothing was launched on the newest versions, so it took 400 ms beside steps of 31 ms. The way to

@@ -57,4 +57,18 @@ Every save was spread over 8 s or went at 12 MB/s, however often it was asked fo
 
 So scores pay for it where cores are few: three times as many saves write half as much again, and the shards that copy them also serve the scores.
 
+At the full 4 GB, on 16 cores of another box, three runs each. Its host took the cores away during the later ones, for 42, 2,980 and 322 s in all. The runs with faults and with 100 files had the other 16 busy beside them, which those before the change had not.
+
+| Fresh, in seconds | Median | 99th percentile |
+|---|--:|--:|
+| Before, 100 old files | 9.3, 8.9, 10.0 | 14.3, 13.8, 15.2 |
+| After | 2.4, 7.5, 4.2 | 12.3, 9.6, 8.8 |
+| After, 100,000 old files | 2.3 | 3.0 |
+| After, with a compute machine, a parameter machine and the leader killed | 5.1, 84.9, 7.0 | 23.2, 90.0, 22.6 |
+| After, on 4 + 4 real machines with files and store in SeaweedFS, at 1 GB, once | 44.8 | 58.1 |
+
+Two of the runs with 100,000 gave no figure. One ran out of time, and in the other the benchmark's own idle limit had seemingly passed before the old files were read. Every run that ended had each row once.
+**So 5 s is met only on a quiet box, and is far off on real machines.** Those trained 52,000 examples a second and shipped 6 deltas of 247 MB, so both the steps and the shipping fell behind. We have not found out why.
+The first things to measure are the 16 replicas that each read most of a fresh file through one gateway, the samples that the client reads before each segment, and the export's read of the store on the client's 4 cores.
+
 **What is missing.** No shipment is deleted, and no whole export is written along the way, so a new server reads every delta. `sw.serving.apply` keeps a base up to date meanwhile.

@@ -14,6 +14,7 @@ from scripted_bucket import ScriptedBucket
 from waiting import eventually
 
 import stepwise as sw
+from stepwise._fit import loop
 from stepwise.data import landings
 
 ROWS = 20_000
@@ -350,6 +351,17 @@ def test_two_programs_that_follow_one_folder_share_its_rows(cluster, tmp_path):
         for thread in threads:
             thread.join()
         assert_once(session, range(480))
+
+
+def test_a_loop_that_keeps_failing_says_so_long_before_it_gives_up(tmp_path, monkeypatch):
+    def fail(*_):
+        raise sw.Unavailable("the bucket is away")
+
+    monkeypatch.setattr(loop, "SILENT_RETRY_SECONDS", 0.1)
+    land(tmp_path, "a.parquet", range(30))
+    with pytest.warns(RuntimeWarning, match="the bucket is away") as warned, pytest.raises(sw.Unavailable):
+        sw.fit(*model(sw.serial(), tmp_path), on_result=fail, patience=2)
+    assert len(warned) == 1
 
 
 def test_a_quiet_loop_saves_what_it_has_trained_on_once(session, tmp_path):

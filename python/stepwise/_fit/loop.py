@@ -48,6 +48,8 @@ from stepwise.errors import (
 
 SAMPLED_AFTER = 1024
 """A loop samples its files after so many batches, or at its end, so that its first batch is not delayed."""
+SILENT_RETRY_SECONDS = 30.0
+"""A loop that follows a folder, and so is seldom watched, warns once it has met only failures for so long."""
 
 
 @dataclass
@@ -76,6 +78,7 @@ class Loop:
     is_exhausted: bool = False
     """Whether the batches have run out."""
     failing_since: float | None = None
+    warned_at: float = -math.inf
     alone: int | None = None
     """No other batch is submitted while this one is under way."""
     is_submitting: bool = False
@@ -378,6 +381,9 @@ class Loop:
         failing_for = time.monotonic() - self.failing_since
         if failing_for >= self.patience:
             raise error
+        if self.intake and failing_for >= SILENT_RETRY_SECONDS and self.warned_at < self.failing_since:
+            self.warned_at, message = time.monotonic(), f"fit has been retrying for {failing_for:.0f} s"
+            warnings.warn(f"{message}, while files wait: {error}", RuntimeWarning, stacklevel=1)
         self.report.retries += 1
         self.display.say(f"Retrying from batch {self.progress.done}: {error}")
         time.sleep(min(0.05 + failing_for / 2, 1.0))

@@ -84,7 +84,8 @@ class _Run:
             FULL_BATCH,
             seed=self._options.seed,
             follow=True,
-            idle_seconds=GIVE_UP_SECONDS,
+            # It counts from the last landing, so it must outlast the old files.
+            idle_seconds=GIVE_UP_SECONDS + landing.old_files / 50,
         )
 
         def tower() -> tuple[sw.Tensor, sw.Tensor]:
