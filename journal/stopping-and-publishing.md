@@ -68,7 +68,8 @@ At the full 4 GB, on 16 cores of another box, three runs each. Its host took the
 | After, on 4 + 4 real machines with files and store in SeaweedFS, at 1 GB, once | 44.8 | 58.1 |
 
 Two of the runs with 100,000 gave no figure. One ran out of time, and in the other the benchmark's own idle limit had seemingly passed before the old files were read. Every run that ended had each row once.
-**So 5 s is met only on a quiet box, and is far off on real machines.** Those trained 52,000 examples a second and shipped 6 deltas of 247 MB, so both the steps and the shipping fell behind. We have not found out why.
-The first things to measure are the 16 replicas that each read most of a fresh file through one gateway, the samples that the client reads before each segment, and the export's read of the store on the client's 4 cores.
+**So 5 s is met only on a quiet box, and is far off on real machines.** Those trained 52,000 examples a second and shipped 6 deltas of 247 MB, so both the steps and the shipping fell behind.
+The leader's log shows three lags, none of them profiled. It forecast 0.10 s for a step, where 0.06 would keep up. Saves of 330 to 470 MB came every 5 to 6 s. And the first three deltas took 2, 5 and 13 s to export, all through one gateway and the client's 4 cores.
+Each lag makes the next save larger. So the export is the first thing to take off the client, which the table above had dismissed on one box.
 
 **What is missing.** No shipment is deleted, and no whole export is written along the way, so a new server reads every delta. `sw.serving.apply` keeps a base up to date meanwhile.
