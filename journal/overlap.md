@@ -115,6 +115,16 @@ We had seven settings take turns within one run, every five steps. It outlasted 
 
 That build's four steps with tables of 400,000 rows **equal their serial replay,** with one row in 52 of the largest variables compared. The replay took 6 minutes and 21 GB. The busiest machine sent 137 MB a step, and 65 in bfloat16, against 158 and 82.
 
+With all of it, on still busier hosts, in single runs of about 25 s with no saves and the start included:
+
+| | Steps a minute | Median s between commits | First step, s | The busiest machine's MB |
+|---|--:|--:|--:|--:|
+| `3369f216`, flat by hand | 12.3 | About 4.0 | 21.2, on memory that was new to its hosts | 157 |
+| `16f2ae6e`, with no choice by hand | 14.7 | 3.5 | 13.0 | 137 |
+| The same in bfloat16 | 17.3 | 3.1 | 10.0 | 67 |
+
+**The targets of 35 and 50 are missed, and the whole has never run on calm hosts.** Half the bytes gain only an eighth here, so these steps wait for the slowest machine's towers and not for links.
+
 ### On one box
 
 The capped model above, with queues of 4 MB, in one run in which settings took turns. Each figure is the mean of about five steps, so differences under 0.15 s mean little.
