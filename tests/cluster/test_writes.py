@@ -365,9 +365,11 @@ def test_a_shard_that_nearly_fills_its_task_is_written_within_the_tasks_memory(r
     probes = [0, 99_999, 100_000, shape[0] - 1]
     expected = [row if row in range(shape[0])[rows] else 1 for row in probes]
     with sw.local(1, 1, parameter_memory=limit) as cluster, cluster.session("full") as session:
-        session.read(table, [0])
+        for first in range(0, shape[0], 50_000):  # A row takes no memory until it is written.
+            session.write(table, 1, range(first, first + 50_000))
         before = session.save()
         (task,) = (node for node in cluster.nodes() if node.name == "parameter-0")
+        assert anonymous_bytes(task.pid) > 512_000_000
         with ThreadPoolExecutor() as pool:
             writing, peak = pool.submit(session.write, table, values[rows], rows), 0
             while not wait([writing], 0.005).done:

@@ -19,7 +19,9 @@ ROOM_MIB = TASK_MIB + LOADS_AND_SAVES_MIB + TASK_MIB // 8
 
 
 def many_reads(site: Stage, session: sw.Session) -> None:
-    session.read(table := sw.Graph().variable("table", (400, MIB // 4), init=1.0), [0])
+    table = sw.Graph().variable("table", (400, MIB // 4), init=1.0)
+    for row in range(400):  # A row takes no memory until it is written.
+        session.write(table, 2.0, rows=[row])
     wait([in_background(lambda: len(session.read(table, [0] * 30))) for _ in range(120)])
 
 
