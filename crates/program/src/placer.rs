@@ -47,7 +47,7 @@ pub struct Exchange {
     pub owners: Option<u32>,
     /// Where those are.
     pub owners_on: Option<OwnersOn>,
-    /// The most machines that run replicas, twins among them. New shards then keep off no machine for its stalls.
+    /// The most machines that run replicas, both of a pair counted. New shards then keep off no machine for its stalls.
     pub machines: Option<u32>,
     /// What repeats the work of a machine that is late.
     pub cover: Option<Cover>,

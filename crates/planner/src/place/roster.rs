@@ -22,7 +22,7 @@ const MOST_MACHINES_UNPACKED: usize = 12;
 /// Replicas may go on fewer machines if their work and their wait for the latest would fall to this share.
 const WORTH_FEWER_MACHINES: f64 = 0.95;
 /// With pairs, replicas take at most this share of the machines. It is over a half, or the loss of one machine could halve their number.
-/// The steadiest then do without twins.
+/// The steadiest then have no second machine.
 const MOST_SHARE_FOR_PAIRS: f64 = 0.57;
 /// For owners on machines of their own, one in this many is set aside.
 const MACHINES_FOR_AN_IDLE_OWNER: usize = 4;
@@ -79,7 +79,7 @@ impl Placement {
         (packed.work_and_stalls(flow) < WORTH_FEWER_MACHINES * self.work_and_stalls(flow)).then_some(packed)
     }
 
-    /// Packs the replicas so that they and any twins take no more than so many machines, or than there are.
+    /// Packs the replicas so that they and their pairs take no more than so many machines, or than there are.
     pub fn within(
         mut self,
         machines: Option<u32>,
