@@ -11,7 +11,7 @@
 5. Does `dlrm` need its exchange picked by hand, and do pacing and order gain? [Overlap](overlap.md) has that answer.
 6. Do the finished changes meet their targets, with saves and faults? [The tables](where-the-time-goes.md) have that one.
 
-**Outcome.** Little of the gap was in our code. **It was one or two stalled parameter machines,** which no choice of compute machines and no backup covers. Without them a step took 14.1 ms, and the bare frames 13.0.
+**Outcome.** Little of the gap was in our code. **It was one or two stalled parameter machines,** which no choice of compute machines and no backup covers. Without them a step took 14.1 ms in short blocks, and the bare frames 13.0. Whole runs on busier hosts [still miss the target](where-the-time-goes.md#with-backups-and-a-timetable-for-links).
 
 **Method.** Clusters of several builds stayed up side by side, so that one client could give each setting a block in shuffled turns. A block is `larkspur` at full size in a fresh workspace, with no saves, less its first 20 and last 16 steps.
 Figures are ms a step, and a single one is a geometric mean. Builds had no LTO, except `3369f216`. Each table is from one set of machines and a few minutes, and **no two tables can be compared.**
@@ -82,7 +82,7 @@ On busier hosts, with `23d4ea70`, all tasks took 34.6 with 12 owners, 41.5 with 
 | New shards avoid up to a fifth of the holders, if those are 1 ms late and four times the median. Before, that took 32 holders | The last column above, where we left the two out by hand: 25 to 28% |
 | A directory, and an owner's search, sift ids through a bit for each hash before they try the table | A steady holder's arithmetic fell from 3.3 ms a step to 2.2, in records of different plans. We could not time its effect on a step |
 
-Moving shards off a holder that stalls later is in [following the machines](following-the-machines.md).
+Moving shards off a holder that stalls later is in [late and dead machines](late-and-dead.md).
 
 ## Wrong guesses
 

@@ -95,6 +95,99 @@ Only `--keyed 2` lost in every turn, and its cause is not known. With frozen age
 **What stands in the way.** A step still waits for every compute machine, and one late machine was last in 17 of 23 traced steps. Twins send early, but [a commit waits for both](twins.md). So the next change is [commits that pass a laggard](laggards.md).
 Before that, time the planner's choice on real machines with and without planning again: it was slower than `3369f216` in two turns of three.
 
+## With backups, and a timetable for links
+
+**The question for 60 machines:** do [backups](laggards.md), [the choice of holders](own-gap.md) and [overlap](overlap.md) meet their targets, with saves and faults? **They gain, and every target for speed is missed.**
+
+The build was `16f2ae6e` without LTO, beside the release build of `3369f216`. **These were the busiest hosts yet:** the median compute machine lost 29% of the time that it wanted and the worst 64%, and three holders lost over half.
+The bare frames on the steadiest 24 took up to 19 ms, which is more than the target itself. So the ratios are what counts.
+
+### The main job
+
+Three turns. Each of our runs lasted 20 s with one save and default settings, start included. The prototype and the hand-written code ran just after, for a few seconds, and do not count their starts.
+
+| | `3369f216` | `16f2ae6e` | Ratio | Target |
+|---|---|---|---|---|
+| All tasks, steps a minute | 794, 888, 1,155 | **1,349, 1,630, 1,513** | 1.70, 1.83, 1.31 | 2 |
+| The hand-written code, fused | 1,177, 1,079, 1,032 | | 1.15, 1.51, 1.47 | 2 |
+| A step, ms; the prototype with backups took 24.8, 31.6, 25.7 | 76, 68, 52 | 44.5, 36.8, 39.7 | 1.79, 1.17, 1.54 of it | 18 ms; 1.25 |
+| Between commits, ms: typical | | 29, 32, 34 | | |
+| The slowest 1% | | 238, 120, 119 | 8.3, 3.8, 3.6 | 3 |
+| From submission to result, ms: typical; slowest 1% | | 627, 548, 598; 1,362, 1,545, 1,349 | | |
+| All work repeated | | 31, 23, 30% | | 25% |
+| The share of its results that a covered machine gave first: median; least | | 96, 94, 97%; 5, 13, 3% | | |
+| The planner's choice, steps a minute | 1,261, 1,826, 1,916 | **1,838, 1,887, 2,730** | 1.46, 1.03, 1.42 | |
+| A step, ms; the bare frames took 19.1, 19.1, 13.1 | 48, 33, 31 | 32.6, 31.8, 22.0 | 1.71, 1.66, 1.68 of it | 15 ms; 1.3 |
+| `heavy`, one run of 6 s with no save | 362 | 687 | 1.9 | A gain |
+| `--delay 2`, the same | 1,243 | 2,306 | 1.9 | A gain |
+
+The first turn's two runs, of 467 and 626 steps, equal their serial replays, with one row in 16 of the large variables compared. The last two rows used 472 and 456 tasks, since their shards kept off stalled holders, and repeated over 60% of the covered machines' work.
+**The limit is still about 9 ms,** as counted above. We did not measure the links again.
+
+| ms after the last replica of the step before, all tasks, 15 traced steps | Half | 90% | Last |
+|---|--:|--:|--:|
+| Rows from shards have come | -154 | -135 | 7 |
+| Gradients of the step before are sent | -23.3 | -15.6 | 3.1 |
+| Owners have updated | 9.8 | 13.2 | 20.8 |
+| Values from owners have come | 31.2 | 35.8 | 49.5 |
+| Replicas end | 32.5 | 38.3 | **57.1** |
+| Shards have written | 39.0 | 48.8 | 71.0 |
+
+Up to the 90%, compute machines were 6% computing, 31% sending or receiving, 0% on disk and 63% waiting, of which 46 points were for transfers between others. By the kernels' counters they were 15% stolen and 68% idle.
+**The long tail is 19 ms, and it was one owner.** It was last to update in 10 of the 15 steps and last to end in 7, because it had no core. It had lost 52% of its time over the sitting. A stalled holder was last to send rows in 12.
+
+| Change | By itself, in [earlier turns](own-gap.md) |
+|---|---|
+| Backups, on all tasks | 42.4 to 30.6 ms |
+| Leaving out two stalled holders | 27.2 to 19.7 on all compute machines, and 18.7 to 14.1 on 25 |
+| 12 owners in place of 20, with backups | 41.5 to 34.6, in two turns of three |
+| Owners with no towers, on 25 machines | 22.3 to 17.7, with 12 owners in place of 16 |
+| Planning again | Nothing that shows |
+
+**Faults, in one run on all compute machines.** It was a slow one from the start, at 759 steps a minute, and used 448 tasks.
+
+| | Epoch | Longest pause, ms |
+|---|---|--:|
+| A covered machine frozen for 3 s | None | 166, where the run's other gaps reached 178 and calm runs' 141 to 263 |
+| A machine with no backup killed | One | 612 |
+| The steadiest machine killed 6 s later, presumably an owner | One | 474 |
+
+No step was lost. The run equals its serial replay. **Only about 36 of the 50 have backups, so the target of no epoch is missed for the rest.** We meant the first kill for a covered machine, so that case has run only on one box.
+
+**What stands in the way.**
+
+- An owner has no backup, and a choice of owners goes stale within seconds. That was the whole tail of the trace.
+- A stalled holder's shards took about 14 s to leave, twice, and arrived only as the run ended. Which holders were worst had changed within minutes. We have no timing of what a move gains.
+- The engine is 1.7 times the bare frames on the planner's choice, where calm hosts, short blocks and holders chosen by hand gave 1.1. Starts and saves are in the first figure only, and we have not divided the difference.
+
+### `dlrm`, on links of 1 Gbit/s
+
+Runs of 22 to 25 s with 5 in flight and no save, start included. Each has only about ten steps.
+
+| | `3369f216`, with `--placer flat` | `16f2ae6e`, by default | Target |
+|---|---|---|---|
+| Steps a minute, in two turns | 12.3, 13.0 | **14.7, 14.9** | 35 |
+| The typical gap, s | | 3.5, 3.7 | |
+| First step, s | 21.2, 22.3 | 13.0, 9.9 | 8 |
+| Sent by the busiest machine, MB; the least time for that, s | 157; 1.25 | 137; **1.10** | |
+| With a save and a trace, for 45 s | | 13.1, and no epoch | |
+| With bfloat16 transfers, of 67 MB | | 17.3 | 50 |
+| With a quarter of the machines at half speed, for 38 s | | 10.5, or 71% of calm | 80% |
+
+An earlier build's 4 steps on 60 machines, with 400,000 rows a table at most, equal their serial replay.
+
+| ms after the last replica of the step before, 2 traced steps | Half | 90% | Last |
+|---|--:|--:|--:|
+| Replicas begin | 242 | 438 | 595 |
+| Owners have updated | 934 | 1,010 | 1,100 |
+| Values from owners have come | 1,152 | 1,182 | 1,205 |
+| Values from shards have come | 1,170 | 1,320 | 1,334 |
+| Replicas end | 2,027 | 2,581 | **3,294** |
+
+Up to the 90%, compute machines were 37% computing, 33% sending or receiving, 0% on disk and 30% waiting. Parameter machines were 8, 14, 0 and 78%.
+**The last machines were slower at as much work,** by 1.3 s, and halving the bytes gains only a sixth. So on these hosts the links are not the limit. The shares of slow machines are, and then the 1.3 s in which the last one's results go round.
+Two copies and faults were not run.
+
 ## How a trace makes the table
 
 **Problem.** The first tables came from a script that knew the main job: it looked for `matmul` and `keep`. And a trace gave up after 10 s, so with 8 steps of `dlrm` in flight it ended before any traced step had run its towers.
