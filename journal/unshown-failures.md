@@ -15,7 +15,6 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 
 ## On tight tasks
 
-- With [rows on disk](rows-on-disk.md), tasks with a limit of 62.5 MB took 72 at the median and 105 at the peak.
 - With a delay and `copies=2`, if dense weights and their pending gradients take over half of a parameter task's memory, a step that has run can raise `StepFailed` after a frozen machine has come back. That was seen in 2 runs of 30, and not traced ([more](bugs/delayed_dense_step_that_only_just_fits_is_refused_when_planned_again.md)).
 
 ## Late calls

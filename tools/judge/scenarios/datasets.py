@@ -5,8 +5,6 @@ import time
 from pathlib import Path
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 
 import stepwise as sw
 from judge.waiting import PATIENCE, in_background
@@ -115,6 +113,9 @@ def landing_files(site: Stage) -> None:
 
 def predictions(site: Stage) -> None:
     """A folder that can be read has each row once, from one set of weights, beside faults and training."""
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
     write(source := site.data / "rows.parquet", np.arange(PREDICTED_ROWS))
 
     def read(folder: Path) -> None:
