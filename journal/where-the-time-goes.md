@@ -188,6 +188,21 @@ Up to the 90%, compute machines were 37% computing, 33% sending or receiving, 0%
 **The last machines were slower at as much work,** by 1.3 s, and halving the bytes gains only a sixth. So on these hosts the links are not the limit. The shares of slow machines are, and then the 1.3 s in which the last one's results go round.
 Two copies and faults were not run.
 
+## Backups on one box
+
+Release builds took turns on 32 quiet cores, with default plans, in runs of 4 to 12 s. None was replayed.
+
+| Steps a minute | `3369f216` | `52715c13` | Medians |
+|---|---|---|--:|
+| `larkspur` | 3,374, 4,505, 4,381 | 4,229, 4,529, 4,292 | -2% |
+| With agents frozen as real machines were | 2,737, 2,865, 2,644 | 3,391, 3,412, 3,189 | +24% |
+| `--keyed 2` | 3,451, 3,846, 3,664 | 3,568, 3,579, 3,428 | -2.6% |
+| `gangs` | 11,564, 12,359, 11,401 | 11,369, 11,598, 11,537 | 0% |
+| Short freezes: a step over a calm one | 4.92, 6.27, 7.18 | 2.23, 1.80, 2.04 | |
+| That calm step, in ms | 2.37, 2.17, 2.32 | 2.49, 2.35, 2.59 | **7% slower** |
+
+With frozen agents the job keeps 74 to 80% of its calm rate, where 85% is wanted. The freezes' ratio was under 2 in one run of three. The last row lost in every turn, and its cause is not known.
+
 ## How a trace makes the table
 
 **Problem.** The first tables came from a script that knew the main job: it looked for `matmul` and `keep`. And a trace gave up after 10 s, so with 8 steps of `dlrm` in flight it ended before any traced step had run its towers.
