@@ -47,7 +47,7 @@ Backups repeated 19% of the work in the second row. Just after the last column, 
 - **With every machine at work, backups are worth 1.4 times.** On the steadiest half they gain nothing in the mean.
 - **Pairs lost** to 25 machines with no cover at all, though they were the prototype's best design. There they had spare owners. No search offers them.
 - **Owners on machines of their own** (`owners_on="idle"`) were our favourite: all replicas are covered, and the busiest link is forecast at 1.3 MB against 2.3. They tied once, with a better slowest 1% (31 ms against 40), and lost once.
-- **Owners on the holders** would leave only ten machines uncovered. They were forecast at 34 ms against 19, and the striped exchange, which has the same machines on its chain, took 57. They are in `85885547`, and were taken out without a run.
+- **Owners on the holders** would leave only ten machines uncovered. They were forecast at 34 ms against 19, and the striped exchange, which has the same machines on its chain, took 57. They are in `dae8c9e8`, and were taken out without a run.
 
 A later sitting had busy hosts, with a quarter of the median machine's time stolen. These are the three blocks of `23d4ea70`, and their mean:
 

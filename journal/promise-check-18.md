@@ -1,6 +1,6 @@
 # The eighteenth check of the promises
 
-A build of `9d92074c`, on ten cores of a very busy box, by a model that had written none of it. It checked the five promises of `docs/promises.md`, and those on backups, following, publishing and your own code.
+A build of `b56131ac`, on ten cores of a very busy box, by a model that had written none of it. It checked the five promises of `docs/promises.md`, and those on backups, following, publishing and your own code.
 **Nothing was lost, no answer was wrong, and no timed call took over 30 s.**
 
 | Records of 12 to 80 s | Runs | Steps replayed | Faults | Rollbacks and restores | Broken promises |
