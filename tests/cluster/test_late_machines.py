@@ -58,6 +58,13 @@ def test_each_machine_is_frozen_in_turn_and_training_equals_the_serial_run(form,
                 train()
         losses += [it.result().value for it in running]
         eventually(lambda: sum(it["from_backups"] for it in tallies()))
+        status, explanation = cluster.status()["workspaces"][0], step.explain()
+        assert len(status["owners"]) == owners.get("owners", 0)
+        backed = [it for it in status["backups"] if it["hosts"]]
+        assert backed
+        for it in backed:
+            assert f"{it['machine']} is backed up by {it['hosts'][0]}" in explanation
+        assert "% of its work itself" in explanation
         trained = state(session)
     with sw.serial() as serial:
         step = ranker(serial, replicas)

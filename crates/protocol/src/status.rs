@@ -129,6 +129,9 @@ pub struct WorkspaceStatus {
     /// The machines whose work has had a backup in this leader's term.
     #[serde(default)]
     pub backups: Vec<BackupStatus>,
+    /// The machines that keep its variables between steps, in the plans that this leader has made and that are installed.
+    #[serde(default)]
+    pub owners: Vec<String>,
 }
 
 /// How much of one machine's work its backups have done.
@@ -136,6 +139,9 @@ pub struct WorkspaceStatus {
 pub struct BackupStatus {
     /// The machine's name.
     pub machine: String,
+    /// Its backups in the plans that are installed. It may have none any more.
+    #[serde(default)]
+    pub hosts: Vec<String>,
     /// The steps in which it had a backup.
     pub steps: u64,
     /// Those that a backup began to run.
@@ -144,4 +150,25 @@ pub struct BackupStatus {
     pub transfers: u64,
     /// Those of them that came from a backup first.
     pub from_backups: u64,
+}
+
+impl std::fmt::Display for BackupStatus {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} is backed up by {}", self.machine, self.hosts.join(" and "))?;
+        match (100 * self.transfers.saturating_sub(self.from_backups)).checked_div(self.transfers) {
+            Some(percent) => write!(f, ", and has finished {percent}% of its work itself"),
+            None => Ok(()),
+        }
+    }
+}
+
+impl BackupStatus {
+    /// A line for each of at most so many machines that have a backup now. Those that needed it most come first.
+    pub fn describe(all: &[Self], most: usize) -> Vec<String> {
+        let mut covered = Vec::from_iter(all.iter().filter(|it| !it.hosts.is_empty()));
+        covered.sort_by_key(|it| std::cmp::Reverse((1000 * it.from_backups).checked_div(it.transfers)));
+        let rest =
+            (covered.len() > most).then(|| format!("{} more machines have backups", covered.len() - most));
+        covered.into_iter().take(most).map(ToString::to_string).chain(rest).collect()
+    }
 }

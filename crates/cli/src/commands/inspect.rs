@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use clap::Args;
 use stepwise_graph::TaskKind;
-use stepwise_protocol::client::MachineStatus;
+use stepwise_protocol::client::{BackupStatus, MachineStatus, WorkspaceStatus};
 
 use super::target::{Target, show, status};
 use super::workspaces;
@@ -13,6 +13,8 @@ use crate::table::{Table, count};
 
 /// The most machines that are listed unasked.
 const LISTED: usize = 20;
+/// The same for a workspace's machines that have backups.
+const BACKUPS_LISTED: usize = 5;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -44,8 +46,21 @@ impl ShowStatus {
         let role = |address: &String| if *address == status.leader { leader.clone() } else { String::new() };
         let masters = Table::new(["master", "role"], status.masters.iter().map(|it| [it.clone(), role(it)]));
         let workspaces = workspaces::describe(&workspaces::vitals_report(self.target.config()?)?);
-        show(format!("{masters}\n{}\n{workspaces}", describe_machines(&status.machines, self.all)))
+        let machines = describe_machines(&status.machines, self.all);
+        let roles: String = status.workspaces.iter().map(|it| describe_roles(it, self.all)).collect();
+        show(format!("{masters}\n{machines}\n{workspaces}{roles}"))
     }
+}
+
+/// A workspace's owners, and the machines that have backups.
+fn describe_roles(WorkspaceStatus { name, owners, backups, .. }: &WorkspaceStatus, all: bool) -> String {
+    let owners = match owners.len() {
+        0 => None,
+        many if many > LISTED && !all => Some(format!("{many} machines are owners")),
+        _ => Some(format!("its owners are {}", owners.join(", "))),
+    };
+    let backups = BackupStatus::describe(backups, if all { usize::MAX } else { BACKUPS_LISTED });
+    owners.into_iter().chain(backups).map(|line| format!("{name}: {line}\n")).collect()
 }
 
 /// The totals, and then each machine of a small cluster, or those of a large one that are not simply up.

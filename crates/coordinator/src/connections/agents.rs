@@ -123,9 +123,7 @@ impl Coordinator {
             Report::Disagreed(it) => {
                 self.visit(it.key.workspace, |workspace, cx| workspace.note_disagreement(cx, it))
             }
-            Report::Tallies(id, tallies) => {
-                self.visit(id, |workspace, cx| workspace.note_tallies(cx, &tallies))
-            }
+            Report::Tallies(id, tallies) => self.visit(id, |workspace, _| workspace.note_tallies(&tallies)),
             Report::Timeline(id, trace, timeline) => {
                 self.visit(id, |workspace, cx| workspace.note_timeline(cx, trace, machine, timeline));
             }

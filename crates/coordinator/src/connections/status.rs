@@ -1,6 +1,6 @@
 //! The cluster as its leader sees it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_program::TaskId;
@@ -101,6 +101,8 @@ impl Coordinator {
                 .or(self.cx.gate.awaits_witnesses_since(*id).or(turned_away_at).map(|_| 1))
                 .filter(|_| is_held_up())
                 .unwrap_or(0);
+            let routes = || self.workspaces[id].plans().installed().map(|plan| plan.route);
+            let owners = BTreeSet::from_iter(routes().flat_map(|route| &route.owners));
             WorkspaceStatus {
                 name: metadata.name.clone(),
                 owner: metadata.owner.clone().unwrap_or_default(),
@@ -118,7 +120,13 @@ impl Coordinator {
                 is_checkpoint_damaged: metadata
                     .base()
                     .is_some_and(|base| state.saving.damage_in(base).is_some()),
-                backups: self.workspaces[id].monitor().backups(),
+                backups: self.workspaces[id]
+                    .monitor()
+                    .backups(&self.cx, routes().flat_map(|it| it.redundancy.backups())),
+                owners: owners
+                    .into_iter()
+                    .map(|it| self.cx.ledger.machines[it.index()].name.clone())
+                    .collect(),
                 missing_copies: self.workspaces[id]
                     .shards()
                     .missing_copies(&self.cx, self.workspaces[id].steps().is_epoch_broken()),

@@ -5,7 +5,7 @@ mod slow_steps;
 mod traces;
 mod vitals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stepwise_graph::{GraphError, Step};
@@ -71,11 +71,9 @@ impl Monitor {
     }
 
     /// Adds up what an agent has seen of the parts that have backups.
-    pub fn note_tallies(&mut self, cx: &Context, tallies: &[Tally]) {
+    pub fn note_tallies(&mut self, tallies: &[Tally]) {
         for tally in tallies {
-            let Some(entry) = cx.ledger.machines.get(tally.part.index()) else { continue };
-            let named = || BackupStatus { machine: entry.name.clone(), ..BackupStatus::default() };
-            let sums = self.backups.entry(tally.part).or_insert_with(named);
+            let sums = self.backups.entry(tally.part).or_default();
             sums.steps += tally.steps;
             sums.repeated += tally.repeated;
             sums.transfers += tally.transfers;
@@ -83,8 +81,19 @@ impl Monitor {
         }
     }
 
-    pub fn backups(&self) -> Vec<BackupStatus> {
-        self.backups.values().cloned().collect()
+    /// The machines that have had backups, and those that have them now. `present` gives each of the latter with one of its backups.
+    pub fn backups(
+        &self,
+        cx: &Context,
+        present: impl Iterator<Item = (MachineId, MachineId)>,
+    ) -> Vec<BackupStatus> {
+        let name = |id: MachineId| Some(cx.ledger.machines.get(id.index())?.name.clone());
+        let mut backups = self.backups.clone();
+        for (part, host) in BTreeSet::from_iter(present) {
+            backups.entry(part).or_default().hosts.extend(name(host));
+        }
+        let named = |(part, status)| Some(BackupStatus { machine: name(part)?, ..status });
+        backups.into_iter().filter_map(named).collect()
     }
 
     pub fn note_failure(&mut self, error: &GraphError) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stepwise_graph::{Initializer, Step, Variable};
 use stepwise_program::Placer;
-use stepwise_protocol::client::{CompiledId, Error, Reply, SessionId};
+use stepwise_protocol::client::{BackupStatus, CompiledId, Error, Reply, SessionId};
 use stepwise_protocol::limits::Limit;
 
 use super::Plans;
@@ -15,6 +15,7 @@ use super::installs::PlanEntry;
 use crate::context::Context;
 use crate::durability::WorkspaceDurability;
 use crate::io::{ConnectionId, StoreCallId};
+use crate::monitoring::Monitor;
 use crate::outbox::Caller;
 use crate::planner::Fingerprint;
 use crate::shards::Shards;
@@ -27,6 +28,8 @@ const COMPILED_A_SESSION: usize = 4096;
 const LEAST_EXAMINED: usize = 8;
 /// Later ones are left alone once those before them have had this many shards and operations, since each look goes through those.
 const MOST_EXAMINED_SIZE: usize = 16_384;
+/// The most machines whose backups an explanation names.
+const BACKUPS_LISTED: usize = 128;
 
 /// The steps that one open session has compiled, and with whose rights they may create variables.
 #[derive(Debug)]
@@ -309,11 +312,15 @@ impl Plans {
         session: SessionId,
         caller: Caller,
         id: CompiledId,
+        monitor: &Monitor,
     ) -> Result<(), Error> {
-        let compiled = self.sessions[&session].compiled.get(&id);
-        let explanation = compiled.and_then(|compiled| self.entries[&compiled.fingerprint].explain());
-        let explanation =
-            explanation.ok_or_else(|| Error::Invalid("the step has no plan just now".into()))?;
+        let entry = self.sessions[&session].compiled.get(&id).map(|it| &self.entries[&it.fingerprint]);
+        let mut explanation = entry
+            .and_then(PlanEntry::explain)
+            .ok_or_else(|| Error::Invalid("the step has no plan just now".into()))?;
+        let backups = entry.and_then(PlanEntry::route).into_iter().flat_map(|it| it.redundancy.backups());
+        let lines = BackupStatus::describe(&monitor.backups(cx, backups), BACKUPS_LISTED);
+        explanation.text.extend(lines.into_iter().map(|line| format!("\n{line}.")));
         cx.out.reply(caller, Ok(Reply::Compiled(explanation)));
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_planner::{Plan, Precedent};
-use stepwise_program::{MachineId, TaskId};
+use stepwise_program::{Action, MachineId, MachinePlan, TaskId};
 use stepwise_protocol::client::Explanation;
 use stepwise_protocol::control::{Command, Install, InstalledPart};
 use stepwise_protocol::coverage::Probe;
@@ -173,6 +173,7 @@ impl PlanEntry {
             most_in_flight: layout.plan.model.most_in_flight(),
             looks_ahead: layout.plan.model.looks_ahead(),
             redundancy: Redundancy::of(&layout.plan),
+            owners: owners(&layout.plan),
             machines: layout.plan.machines.keys().copied().collect(),
             tasks: layout.tasks().collect(),
             stage_machines: self.compiled.stage_machines(&layout.plan),
@@ -204,6 +205,18 @@ impl PlanEntry {
             absent: Gaps::default(),
         })
     }
+}
+
+/// The machines that keep something between steps, for their own parts or for guests, and that have no shard.
+fn owners(plan: &Plan) -> Vec<MachineId> {
+    let does = |part: &MachinePlan, is_it: fn(&Action) -> bool| {
+        let parts = part.repeats.guests.values().chain([part]);
+        let mut programs = parts.flat_map(|part| part.tasks.values().chain([&part.agent]));
+        programs.any(|program| program.instructions.iter().any(|it| is_it(&it.action)))
+    };
+    let owns =
+        |part| does(part, |it| matches!(it, Action::Keep(_))) && !does(part, |it| it.shard().is_some());
+    plan.machines.iter().filter(|(_, part)| owns(part)).map(|(&machine, _)| machine).collect()
 }
 
 impl Plans {

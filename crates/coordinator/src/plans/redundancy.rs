@@ -52,6 +52,11 @@ impl Redundancy {
         self.excused.is_empty()
     }
 
+    /// Each machine that has a backup, with each of those.
+    pub fn backups(&self) -> impl Iterator<Item = (MachineId, MachineId)> {
+        self.hosts.iter().flat_map(|(&part, hosts)| hosts[1..].iter().map(move |&host| (part, host)))
+    }
+
     pub fn excuses(&self, machine: MachineId) -> bool {
         self.excused.contains(&machine)
     }

@@ -32,6 +32,8 @@ pub struct Route {
     /// Whether its steps use the ids of later ones.
     pub looks_ahead: bool,
     pub redundancy: Redundancy,
+    /// The machines that keep variables between its steps.
+    pub owners: Vec<MachineId>,
     /// Both ascend.
     pub(super) machines: Vec<MachineId>,
     pub(super) tasks: Vec<TaskId>,

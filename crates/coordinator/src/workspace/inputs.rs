@@ -156,7 +156,9 @@ impl Workspace {
                 self.plans.register(cx, session, id, *step, placer)?;
                 cx.out.reply_after_log(caller, Ok(Reply::Done));
             }
-            Request::Explain(id) => access.and_then(|()| self.plans.explain(cx, session, caller, id))?,
+            Request::Explain(id) => {
+                access.and_then(|()| self.plans.explain(cx, session, caller, id, &self.monitor))?
+            }
             Request::Placement(id) => {
                 access.and_then(|()| self.plans.report_placement(cx, session, caller, id))?
             }
@@ -273,8 +275,8 @@ impl Workspace {
         self.steps.note_failure(attempt, part, host, failure);
     }
 
-    pub fn note_tallies(&mut self, cx: &Context, tallies: &[Tally]) {
-        self.monitor.note_tallies(cx, tallies);
+    pub fn note_tallies(&mut self, tallies: &[Tally]) {
+        self.monitor.note_tallies(tallies);
     }
 
     /// Notes that an attempt is staged, and gives whoever is to collect its fetches.

@@ -55,7 +55,7 @@ async function show() {
   // Each section keeps what it has if its own question fails, and asks again next time.
   if (overview.fresh) showPlacement(current);
   if (overview.fresh) showSlowSteps(current?.status.name);
-  await Promise.all([showSchedule(overview, current, choose), showMachines(overview.machines)]);
+  await Promise.all([showSchedule(overview, current, choose), showMachines(overview.machines, current?.status)]);
 }
 
 async function refresh() {

@@ -10,6 +10,8 @@ const SMALL_TILES_FROM = 120;
 
 let machines = [];
 let selected = null;
+/** The status of the workspace in view, which has its owners and backups. */
+let roles = null;
 /** Tiles are kept from one refresh to the next, so that the pointer and the keyboard keep their places. */
 const tiles = new Map();
 const groups = ["parameter", "compute"].map((kind) => ({ kind, title: el("h3"), box: el(`div.tiles.${kind}`) }));
@@ -23,8 +25,15 @@ function busy({ busy: share, times_median: times }) {
   return percent(share) + (times >= 1.5 ? ` (${times.toFixed(1)}× median)` : "");
 }
 
+function role({ name }) {
+  const backup = roles?.backups.find((it) => it.machine === name && it.hosts.length);
+  const itself = backup?.transfers && `finished ${percent(1 - backup.from_backups / backup.transfers)} of its work itself`;
+  const facts = [roles?.owners.includes(name) && "an owner", backup && `backed up by ${backup.hosts.join(" and ")}`, itself];
+  return facts.filter(Boolean).map((fact) => `, ${fact}`).join("");
+}
+
 function describe(machine) {
-  return `${machine.name}: ${machine.condition}
+  return `${machine.name}: ${machine.condition}${role(machine)}
     ${machine.tasks_up} of ${plural(machine.tasks, "task")} up, busy ${busy(machine)}
     sends ${perSecond(machine.sent_per_second)}, receives ${perSecond(machine.received_per_second)}`;
 }
@@ -73,14 +82,15 @@ function ranking() {
 async function tasksOf(machine) {
   const tasks = await ask("tasks", { machine: machine.name }).catch(() => []);
   const row = (it) => [it.name, badge(it.up ? "up" : "down"), percent(it.busy), bytes(it.shard_bytes), `${it.pid}`];
-  return [[link("← All machines", () => select(null)), ` · ${machine.name} at ${machine.address || "no address yet"}`],
+  return [[link("← All machines", () => select(null)), ` · ${machine.name} at ${machine.address || "no address yet"}${role(machine)}`],
     rows(["Task", "", "Busy", "Shards", "Process"], tasks.map(row))];
 }
 
 const [closeupTitle, closeupTable] = [el("h3"), el("table.list")];
 $("closeup").append(closeupTitle, el("div.scrolls", closeupTable));
 
-export async function showMachines(latest) {
+export async function showMachines(latest, status = roles) {
+  roles = status;
   machines = latest.toSorted((a, b) => byName(a.name, b.name));
   const tally = CONDITIONS.map((condition) => [condition, machines.filter((it) => it.condition === condition).length]);
   const present = tally.filter(([, many]) => many);
