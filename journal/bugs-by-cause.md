@@ -6,21 +6,21 @@ Each note in [`bugs/`](bugs) is listed once. The causes are model-labelled, from
 |---|--:|
 | [A traced model differed from its source](#a-traced-model-differed-from-its-source) | 111 |
 | [The store was trusted, or tidied, on too little evidence](#the-store-was-trusted-or-tidied-on-too-little-evidence) | 85 |
-| [Intent was guessed](#intent-was-guessed) | 68 |
+| [Intent was guessed](#intent-was-guessed) | 69 |
 | [Time was charged to the wrong call, or to none](#time-was-charged-to-the-wrong-call-or-to-none) | 68 |
 | [Memory or room was not counted](#memory-or-room-was-not-counted) | 62 |
-| [Arithmetic, gradients and the meaning of a graph](#arithmetic-gradients-and-the-meaning-of-a-graph) | 56 |
-| [A record was missing, or was not handed on](#a-record-was-missing-or-was-not-handed-on) | 50 |
-| [Something changed between a check and its use](#something-changed-between-a-check-and-its-use) | 47 |
+| [Arithmetic, gradients and the meaning of a graph](#arithmetic-gradients-and-the-meaning-of-a-graph) | 57 |
+| [A record was missing, or was not handed on](#a-record-was-missing-or-was-not-handed-on) | 52 |
+| [Something changed between a check and its use](#something-changed-between-a-check-and-its-use) | 48 |
 | [A loop went on wrongly after a loss](#a-loop-went-on-wrongly-after-a-loss) | 46 |
-| [Two things had one name](#two-things-had-one-name) | 39 |
+| [Two things had one name](#two-things-had-one-name) | 41 |
 | [One job paid for another](#one-job-paid-for-another) | 37 |
 | [Shards were placed or moved badly](#shards-were-placed-or-moved-badly) | 37 |
 | [Files and services are not as specified](#files-and-services-are-not-as-specified) | 36 |
 | [Processes, signals and threads](#processes-signals-and-threads) | 36 |
-| [A repeat was taken for a new call, or the reverse](#a-repeat-was-taken-for-a-new-call-or-the-reverse) | 30 |
+| [A repeat was taken for a new call, or the reverse](#a-repeat-was-taken-for-a-new-call-or-the-reverse) | 31 |
 | [Health was misjudged](#health-was-misjudged) | 25 |
-| [Access and credentials](#access-and-credentials) | 25 |
+| [Access and credentials](#access-and-credentials) | 26 |
 | [An earlier release](#an-earlier-release) | 23 |
 | [A cost grew with the workspace, and not with the work](#a-cost-grew-with-the-workspace-and-not-with-the-work) | 17 |
 | [An error, status or alert misled](#an-error-status-or-alert-misled) | 13 |
@@ -281,6 +281,7 @@ Names, shapes and samples stood in for what a program could have declared.
 - [A weight from an older night hid the model's record](bugs/older_frozen_weight_hides_the_record_of_a_renamed_dataset.md)
 - [Plain folders are taken for Iceberg or Hive tables](bugs/plain_folders_are_taken_for_iceberg_or_hive_tables.md)
 - [A plain merge of files whose rows repeat is trained on again](bugs/plain_merge_of_files_whose_rows_repeat_is_trained_on_again.md)
+- [A publication kept undone weights, or took servers back](bugs/publication_goes_by_the_order_of_steps.md)
 - [A remainder that is no hash holds a table to its count](bugs/remainder_that_is_no_hash_holds_a_table_to_its_count.md)
 - [Repetitive rows that are repacked and sorted are trained on again](bugs/rows_repacked_and_sorted_are_trained_again.md)
 - [Rows that are repacked into another folder, or with new rows, are trained on again](bugs/rows_repacked_elsewhere_are_trained_again.md)
@@ -483,6 +484,7 @@ Edge values, silent casts, and nodes that belonged to another scope.
 - [A custom optimizer's assignment undid another optimizer's change](bugs/optimizer_assigns_over_anothers_change.md)
 - [A perfect AUC is over one](bugs/perfect_auc_is_over_one.md)
 - [A step with no updates applied one through a shared constant](bugs/read_only_step_applies_an_update_through_a_shared_constant.md)
+- [Recall and NDCG counted a padded label as relevant](bugs/recall_counts_padding_as_relevant.md)
 - [A renamed variable made its workspace unrecoverable](bugs/renamed_variable_spoils_the_manifest.md)
 - [Replicas in a loop ran although their branch was not taken](bugs/replicas_in_a_loop_ignore_their_branch.md)
 - [Replicas in a loop run even if the loop never takes their branch](bugs/replicas_in_a_loop_run_in_a_branch_that_is_never_taken.md)
@@ -526,6 +528,7 @@ It was only in one leader's memory, or a copy, fork or restore left it behind.
 - [An election hid a workspace that was being recovered](bugs/election_hides_a_workspace_that_is_being_recovered.md)
 - [An evaluation accepts a column that means something else](bugs/evaluate_accepts_a_column_that_means_something_else.md)
 - [`evaluate` refuses a checkpoint from before a reshard](bugs/evaluate_refuses_a_checkpoint_from_before_a_reshard.md)
+- [Following forgot the nightly files outside its first folder](bugs/following_forgets_nightly_files_outside_its_folder.md)
 - [A forgotten loop leaves batches out of its callback](bugs/forgotten_loop_leaves_batches_out_of_its_callback.md)
 - [A fork forgets a raise of copies](bugs/fork_forgets_a_raise_of_copies_and_loses_steps.md)
 - [A full save across a change of leader needs the older history](bugs/full_save_across_a_change_of_leader_needs_the_older_history.md)
@@ -546,6 +549,7 @@ It was only in one leader's memory, or a copy, fork or restore left it behind.
 - [A restored variable trains on one copy](bugs/restored_variable_trains_on_one_copy.md)
 - [A second loss of the log undoes drops](bugs/second_loss_of_the_log_undoes_drops.md)
 - [Second unfinished save is dropped](bugs/second_unfinished_save_is_dropped.md)
+- [A small compaction of old followed files was trained on again](bugs/small_compaction_of_old_followed_files_is_trained_on_again.md)
 - [Small fetches expire after a broken connection](bugs/small_fetches_expire_after_a_broken_connection.md)
 - [Small fetches expire with the masters' log](bugs/small_fetches_expire_with_the_masters_log.md)
 - [A warm table's stale state comes back after the advised drop](bugs/stale_state_of_a_warm_table_comes_back_after_the_advised_drop.md)
@@ -574,6 +578,7 @@ Late messages, and two operations at once.
 - [An export fails after a shard is reloaded](bugs/export_fails_after_a_shard_is_reloaded.md)
 - [A folder that stood in for the store for a moment was believed](bugs/folder_that_stands_in_for_a_moment_is_believed.md)
 - [A forwarded piece of a discarded parcel was never answered](bugs/forwarded_piece_of_a_discarded_parcel_is_never_answered.md)
+- [A frozen writer put its file among the next prediction's](bugs/frozen_writer_replaces_a_file_of_the_next_prediction.md)
 - [A hand-over destroys a new copy that has just been made](bugs/hand_over_destroys_a_new_copy.md)
 - [`history()` could mix two timelines](bugs/history_mixes_two_timelines.md)
 - [A late copy of an operator's call undoes a later one](bugs/late_copy_of_an_operators_call_undoes_a_later_one.md)
@@ -680,6 +685,8 @@ A name, path or serial number was taken for an identity.
 - [The first master, on an empty disk, founds a second cluster](bugs/first_master_on_an_empty_disk_founds_a_second_cluster.md)
 - [`fit` resumes another run's loop if their names join to the same text](bugs/fit_resumes_another_runs_loop.md)
 - [`fit` takes earlier steps for its own if their keys begin with its name](bugs/fit_takes_steps_under_its_name_for_its_own.md)
+- [A followed file was trained on twice through a link](bugs/followed_file_is_trained_on_twice_through_a_link.md)
+- [A followed file that differed only in its middle was skipped](bugs/followed_file_with_known_ends_is_skipped.md)
 - [`grow` returns with another session's factor](bugs/grow_returns_with_another_sessions_factor.md)
 - [An imported model takes another variable of the same name for its weight](bugs/imported_model_takes_a_plain_variable_for_its_weight.md)
 - [A killed export blocks the next in a container](bugs/killed_export_blocks_the_next_one_in_a_container.md)
@@ -889,6 +896,7 @@ Any request can be sent again, and any program run again.
 - [Full save writes nothing after a failed one](bugs/full_save_writes_nothing_after_a_failed_one.md)
 - [A killed copy is refused when it is run again](bugs/killed_copy_is_refused_when_run_again.md)
 - [A move whose answer is lost goes back](bugs/move_whose_answer_is_lost_goes_back.md)
+- [A prediction with renamed columns kept its old files](bugs/prediction_with_renamed_columns_keeps_its_old_files.md)
 - [A reopened stream is resumed by its first count](bugs/reopened_stream_is_resumed_by_its_first_count.md)
 - [A repeated `masters replace` blames another cluster](bugs/repeated_masters_replace_blames_another_cluster.md)
 - [Repeated named save is confirmed without its parts](bugs/repeated_named_save_is_confirmed_without_its_parts.md)
@@ -955,6 +963,7 @@ A slow, full or idle link looks like a dead one, and a stuck process can look we
 - [One failed read skipped a renewal for good](bugs/one_failed_read_skips_a_renewal_for_good.md)
 - [An operator's workspace was open to every user](bugs/operators_workspace_is_open_to_every_user.md)
 - [A parcel goes to any user who names it](bugs/parcel_goes_to_any_user_who_names_it.md)
+- [Whoever could read a prediction's marker could add files to it](bugs/predictions_marker_lets_its_readers_write.md)
 - [A removed user's reshard went on](bugs/removed_users_reshard_goes_on.md)
 - [A removed user's saves, moves and warm starts were finished](bugs/removed_users_work_is_finished.md)
 - [A reused call number falsified the audit log](bugs/reused_call_number_falsifies_the_audit_log.md)

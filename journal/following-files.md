@@ -51,16 +51,31 @@ Only a file that is a segment by itself can fail half way, and giving it up then
 A file is known by its partitions, its footer and 64 KiB at each end. A local one is taken only once its time has held still for a look, since `cp -p` sets that after the last byte.
 
 We first meant to catch a compaction only by the files that it deletes. But it writes first, and the merged file would be trained on within 50 ms. The generated histories' merge, which may keep its parts, could not have passed.
-So [samples](evidence-of-copied-rows.md) are kept of the last 32 files, the last 32 even ones, and so on: 220 of 100,000. A merge of a sixteenth of the files since its oldest has one. They are read from the files, and never stored.
+So each new file is searched for [samples](evidence-of-copied-rows.md) of the others.
 
 **What failed.** A loop hung if another program had committed the very record that it had planned: it waited to be asked for the next. Only the test with three programs met that.
 And a file that had gone was reported only once no other was waiting to be surveyed, so a busy folder would have stalled in silence. We found that by reading.
 
+## Every file has a sample
+
+At first samples were kept of the last 32 files, the last 32 even ones, and so on: 220 of 100,000, read from the files and never stored. We had assumed that the older files are, the more of them a compaction merges. A repair of two old files does not, and was trained on again.
+
+| Option | Why not |
+|---|---|
+| Sample every file at each start | 100,000 files are minutes before the first batch |
+| Store four witnesses a file, and read the rest on a hit | An eighth of the room, but a merge that drops half of its rows passes once in 16 |
+| Hold each new file back until its parts would have been deleted | That is the freshness gone, and a compaction may keep its parts |
+| **Commit each whole sample with its file, and keep one index of all** | Chosen. It costs about 400 bytes of log a file |
+
+A search used to build its tables from all the samples that it was given. The index now outlives it, and only the samples of which a witness was seen are judged.
+One rule covers files from nights, from `take`, from a time when files expired, and a change of columns: no segment is taken while a file that should be there has no sample.
+
 ## What is left
 
-- A small merge of old files can pass unseen until they are deleted. A table's log would say.
+- A file of under about 20 distinct rows is no evidence, here as in a nightly job.
+- A file with fewer rows than replicas joins the next, however large, so a bad value there can cost it. To hold it back would starve it among large files.
 - Every replica decodes the pages that hold its few rows of a fresh file. With 400 replicas and no page index, that is most of the file each.
 - A segment is not shuffled with others, so a backlog of large files is read a file at a time.
-- Of a nightly ledger, only the files that are present are carried over. And a dataset that stops following must be told once what has been read.
+- A dataset that stops following must be told once what has been read.
 - `sw.data.delta` is not built. It would be another source of records, with the table's version in each. It needs each commit's added and removed files with their `dataChange`, at a cost that does not grow with the table.
 - `drop_remainder` is refused. It would need a segment's last rows to pass into the next.

@@ -23,7 +23,20 @@ Because every write of a name has the same checkpoint's rows, a late one does no
 ## Telling a partial result
 
 A bucket cannot rename a folder, and pyarrow, DuckDB and Polars never look for `_SUCCESS`. So an unfinished folder holds a text file named `UNFINISHED.parquet`, which fails them. We tried pyarrow and our own reader.
-It is also the workers' permission: they write only where it begins with the step's token, so one user's graph cannot write over another's finished files.
+It is also the workers' permission: they write only where it begins with the hash of the step's token, so one user's graph cannot write among another's files.
+
+## A writer that wakes
+
+A task could check the marker, freeze, and write once the folder had been emptied and filled from other weights.
+
+| Option | Why not |
+|---|---|
+| Write only if the name is free | The next prediction may have fewer files, or may not have come that far |
+| A name of its own for each prediction's files | The late file is then added to the others, which is as wrong |
+| The client renames what the workers have written | It can freeze too, and it is a round trip more for each file |
+| **Write a draft, check the marker, and rename or copy the draft** | Chosen. If the folder is emptied after the check, the draft goes too, and a bucket refuses to copy it |
+
+Somebody may delete only what is not hidden. So names have a tag too, and a prediction deletes others' drafts and then their files, when it begins and before it ends. In a bucket each file costs a copy on the server.
 
 ## Speed
 
@@ -34,5 +47,4 @@ On 32 cores and the whole table, nine rounds made 1.3 to 2.4 million on 55 to 83
 ## What is left
 
 - One task takes in all the results, so wide rows are bound by one machine's link. A writer in each replica needs the fetches from before they are joined.
-- A task that checks the marker, freezes, and wakes after the folder has been deleted and filled from other weights would replace one file of that.
 - Files are not compressed, and a bag cannot be a column.

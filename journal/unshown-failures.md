@@ -8,11 +8,6 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 - `relapses` 410488174 at `f863f90e`: a step failed 15 s after a cut, and 25.1 s after the last commit ahead of it. That keeps the promise, but the judge of time allows 25.
 - `named-backups` 600003359 at about `b56131ac`: a scrub that two crashes of the leader restarted succeeded after 33.3 s. It was the only failure in 4,000 fresh seeds, and its plans have no backups.
 
-## Wrong answers that were reasoned, and never seen
-
-- A following loop [keeps fewer samples of older files](following-files.md), so a merge of under a sixteenth of the files since its oldest can be trained on again.
-- A frozen writer of [predictions](predictions.md) can put its file in a folder that has since been deleted and filled from another checkpoint.
-
 ## On tight tasks
 
 - With a delay and `copies=2`, if dense weights and their pending gradients take over half of a parameter task's memory, a step that has run can raise `StepFailed` after a frozen machine has come back. That was seen in 2 runs of 30, and not traced ([more](bugs/delayed_dense_step_that_only_just_fits_is_refused_when_planned_again.md)).

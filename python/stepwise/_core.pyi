@@ -220,8 +220,18 @@ class Files:
     def remove(self, folder: str, name: str) -> None: ...
     def witnesses(self, folder: str, names: Sequence[str], columns: str) -> Sequence[Sequence[int]]: ...
     def find_copy(
-        self, folder: str, names: Sequence[str], columns: str, samples: Sequence[tuple[int, Sequence[int]]]
+        self,
+        folder: str,
+        names: Sequence[str],
+        columns: str,
+        samples: Sequence[tuple[int, Sequence[int]]],
+        known: Samples,
     ) -> tuple[Sequence[int], Sequence[int] | None]: ...
+
+@final
+class Samples:
+    def __new__(cls) -> Samples: ...
+    def add(self, samples: Sequence[bytes]) -> None: ...
 
 @final
 class Watch:

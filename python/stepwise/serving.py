@@ -143,6 +143,11 @@ def apply(base: Location, delta: Location, *, progress: bool | None = None) -> b
     delta `CheckpointError`, with nothing changed. The files are changed in place, and the folder has no
     index meanwhile. If it is interrupted, apply the same delta again.
     """
+    folder, name = os.path.split(os.path.abspath(base))
+    if len(name) == 10 and name.isdigit() and os.path.dirname(os.path.abspath(delta)) == folder:
+        raise InvalidRequest(
+            f"{base} is a shipment that servers may be reading. Apply deltas to a copy of it"
+        )
     with _shown("Applying", progress) as show:
         return _core.apply_delta(os.fspath(base), os.fspath(delta), show)
 

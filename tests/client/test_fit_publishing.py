@@ -4,6 +4,8 @@ import shutil
 import threading
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from test_fit_callbacks import lose_the_log, lose_the_shard
 from waiting import eventually
@@ -169,6 +171,51 @@ def test_a_delta_takes_a_server_back_after_a_restore(cluster, tmp_path):
     shutil.rmtree(tmp_path / "0000000000")
     with pytest.raises(sw.InvalidRequest, match="no longer has the export"):
         sw.Publication(tmp_path).shipments()
+
+
+@pytest.mark.parametrize("idle_seconds", [0.2, None])
+def test_and_so_does_a_following_loop_that_has_nothing_to_train_on(tmp_path, idle_seconds):
+    def follow(idle_seconds, **options):
+        g = sw.Graph()
+        data = sw.data.parquet(g, "logs", logs, {"id": "int64"}, 4, follow=True, idle_seconds=idle_seconds)
+        step = session.compile(updates=g.variable("table", (ROWS, 4)).scatter_add(data.batch()["id"], 1.0))
+        sw.fit(step, data, save_every=0.1, publish=publication, **options)
+
+    (logs := tmp_path / "logs").mkdir()
+    publication = sw.Publication(tmp_path / "out")
+    with sw.local(1, 1, read_roots=logs) as cluster, cluster.session("w") as session:
+        for name, ids in ("good", [0]), ("bad", [1, 2]):
+            pq.write_table(pa.table({"id": ids}), logs / f"{name}.parquet")
+            follow(0.2, keep=name)
+        session.restore("good")
+        (logs / "bad.parquet").unlink()
+        follow(idle_seconds, seconds=3, final_save=idle_seconds is not None)
+    assert trained_rows(publication)[-2:] == [3, 1]
+
+
+def test_a_rerun_with_other_options_takes_no_server_back(cluster, tmp_path):
+    for dtype in "float32", "bfloat16":
+        with cluster.session("rerun", "nightly") as session:
+            for name in "first", "second":
+                train(session, sw.Publication(tmp_path, dtype=dtype), 2, name)
+    found = [sw.serving.describe(it) for it in sorted(tmp_path.iterdir())]
+    assert [(it.step - found[0].step, it.dtypes["table"]) for it in found] == [
+        (0, "float32"),
+        (2, "float32"),
+        (2, "bfloat16"),
+    ]
+    with pytest.raises(sw.InvalidRequest, match="to a copy"):
+        sw.serving.apply(tmp_path / "0000000000", tmp_path / "0000000001")
+
+
+def test_a_folder_for_each_night_keeps_few_checkpoints(cluster, tmp_path):
+    with cluster.session("nights") as session:
+        for night in range(10):
+            train(session, tmp_path / str(night), night + 1)
+        assert len(names(session)) == 7
+        for night in 9, 0:
+            (shipment,) = train(session, tmp_path / str(night), 20 - night).shipments
+            assert (sw.serving.describe(shipment).since is None) == (night == 0)
 
 
 @pytest.mark.parametrize("mistake", ["a file", "a pattern", "a store"])

@@ -105,3 +105,10 @@ def test_fetches_of_any_shape_still_suit_an_auc(session):
 def test_what_has_no_meaning_is_refused(metric, fetched, why):
     with pytest.raises(ValueError, match=why):
         metric({name: np.array(it) for name, it in fetched.items()})
+
+
+@pytest.mark.parametrize("kind", [Recall, NDCG])
+@pytest.mark.parametrize("padding", [0, 2])
+def test_a_query_whose_label_is_padding_is_left_out_of_rows_of_logits(kind, padding):
+    logits, labels = np.array([[0.0, 3, 2, 1], [0, 1, 2, 3]]), np.array([1, padding])
+    assert kind(1, padding=padding)({"logits": logits, "labels": labels}) == 1

@@ -16,6 +16,7 @@ from waiting import eventually
 import stepwise as sw
 from stepwise._fit import loop
 from stepwise.data import landings
+from stepwise.data.samples import Sampler
 
 ROWS = 20_000
 
@@ -271,6 +272,117 @@ def test_a_compaction_is_refused_before_it_has_deleted_its_parts(tmp_path):
     with pytest.raises(sw.InvalidRequest, match=r"merged\.parquet, with rows of"):
         train(session, tmp_path, batch_size=1024, window=4096)
     assert_once(session, range(12_000))
+
+
+@pytest.mark.parametrize("parts", [(1, 3), (5,), (7, 101, 203)])
+@pytest.mark.parametrize("taken", ["by a loop", "by hand", "by night", "while files expired", "by this loop"])
+def test_so_is_a_small_one_of_old_files(tmp_path, parts, taken):
+    def merge(*_):
+        if not (tmp_path / "merged.parquet").exists():
+            land(tmp_path, "merged.parquet", [40 * at + row for row in reversed(range(40)) for at in parts])
+
+    session, sizes = sw.serial(), {"batch_size": 1000, "window": 4096}
+    for at in range(300):
+        land(tmp_path, f"{at}.parquet", range(40 * at, 40 * at + 40))
+    options = {"by night": {"follow": False, "idle_seconds": None, "only_new": True}}.get(taken, {})
+    step, data = model(session, tmp_path, files_expire=taken == "while files expired", **sizes | options)
+    if taken == "by hand":
+        for first in range(0, 300, 100):
+            for _ in range(data.take(session, [f"{first + it}.parquet" for it in range(100)])):
+                step.run()
+    elif taken != "by this loop":
+        sw.fit(step, data)
+    if taken == "by night":
+        train(session, tmp_path, **sizes)
+    with pytest.raises(sw.InvalidRequest, match=r"merged\.parquet, with rows of"):
+        step, data = model(session, tmp_path, idle_seconds=1, **sizes)
+        if taken != "by this loop":
+            merge()
+        sw.fit(step, data, 1, on_result=lambda *_: session.read("seen")[:12_000].all() and merge())
+    assert_once(session, range(12_000))
+
+
+def test_a_file_is_sampled_once_unless_a_sampled_column_is_no_longer_read(tmp_path, monkeypatch):
+    def night(at, columns):
+        ids, sampled[:] = np.arange(40 * at, 40 * at + 40), []
+        pq.write_table(pa.table({"id": ids, "a": -ids, "b": 2 * ids}), tmp_path / f"{at}.parquet")
+        train(session, tmp_path, columns=dict.fromkeys(columns, "int64"))
+        return sorted({it.partition(".")[0] for it in sampled})
+
+    session, sampled, request = sw.serial(), [], Sampler._request
+    monkeypatch.setattr(Sampler, "_request", lambda *it: sampled.extend((made := request(*it))[1]) or made)
+    assert [night(0, ["id", "a"]), night(1, ["a", "id"]), night(2, ["id", "a", "b"])] == [["0"], ["1"], ["2"]]
+    assert [night(3, ["id", "b"]), night(4, ["id", "b"])] == [["0", "1", "2", "3"], ["4"]]
+    pq.write_table(pq.read_table(tmp_path / "1.parquet").sort_by("a"), tmp_path / "copy.parquet")
+    with pytest.raises(sw.InvalidRequest, match=r"copy\.parquet, with rows of 1\.parquet"):
+        night(5, ["id", "b"])
+
+
+@pytest.mark.parametrize("files_expire", [True, False])
+@pytest.mark.parametrize("data_is", ["inside", "outside", "outside, and linked later"])
+def test_a_second_path_to_a_file_is_left_out(tmp_path, files_expire, data_is):
+    session, logs = sw.serial(), tmp_path / "logs"
+    logs.mkdir()
+    for day in 1, 2:
+        real = (logs if data_is == "inside" else tmp_path) / f"day={day}"
+        land(real, "a.parquet", range(100 * day, 100 * day + 100))
+        if data_is != "inside":
+            (logs / real.name).symlink_to(real)
+        if data_is.endswith("later"):
+            train(session, logs, files_expire=files_expire)
+        for link in logs / "all", logs / "latest":
+            link.unlink(missing_ok=True)
+            link.symlink_to(real)
+        train(session, logs, files_expire=files_expire)
+    assert_once(session, range(100, 300))
+
+
+@pytest.mark.parametrize("rows", [100, 6000])
+def test_nightly_files_stay_read_that_were_outside_the_first_folder_to_be_followed(tmp_path, rows):
+    def write(day):
+        (tmp_path / f"day={day}").mkdir()
+        ids = np.arange(rows * day, rows * day + rows)
+        pq.write_table(pa.table({"id": ids, "x": np.sin(ids)}), tmp_path / f"day={day}/part-0.parquet")
+
+    session, options = sw.serial(), {"files_expire": True, "batch_size": 1000, "window": 4096}
+    write(0)
+    train(session, tmp_path, follow=False, idle_seconds=None, only_new=True, **options)
+    for day in 1, 2:
+        write(day)
+        train(session, tmp_path / f"day={day}", **options)
+    train(session, tmp_path, **options)
+    assert_once(session, range(3 * rows))
+    land(tmp_path, "day=1/part-0.parquet", range(3 * rows + 1))
+    with pytest.raises(sw.InvalidRequest, match="rewritten since it was taken"):
+        train(session, tmp_path / "day=1", **options)
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "b.parquet"])
+def test_a_large_file_with_a_known_footer_and_ends_but_another_time_is_named(tmp_path, name):
+    def write(name, low):
+        ids = np.r_[0, np.arange(19_998) % 50 + low, 3999]
+        table = pa.table({"row": np.arange(20_000), "id": ids, "weight": np.ones(20_000)})
+        pq.write_table(table, tmp_path / name, compression="none", use_dictionary=False)
+
+    session, options = sw.serial(), {"files_expire": True, "batch_size": 2000, "window": 20_000}
+    write("a.parquet", 100)
+    train(session, tmp_path, **options)
+    (tmp_path / "a.parquet").rename(tmp_path / "moved.parquet")
+    train(session, tmp_path, **options)
+    (tmp_path / "moved.parquet").unlink()
+    write(name, 200)
+    with pytest.raises(sw.InvalidRequest, match=f"{name}: it has the footer and the ends of moved"):
+        train(session, tmp_path, **options)
+    model(session, tmp_path, **options)[1].take(session, name)
+    train(session, tmp_path, **options)
+    assert session.read("seen")[100:250].sum() == 2 * 19_998
+
+
+def test_a_file_beside_its_conversion_is_left_out(tmp_path):
+    land(tmp_path, "a.parquet", range(2))
+    (tmp_path / "a.csv").write_text("id\n0\n1\n")
+    train(session := sw.serial(), tmp_path)
+    assert_once(session, range(2))
 
 
 def test_a_batch_that_is_not_finite_is_skipped_and_later_files_are_read(session, tmp_path):

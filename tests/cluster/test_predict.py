@@ -1,17 +1,24 @@
 """`sw.predict`: each row once, from one set of weights, and never a partial result that reads as whole."""
 
 import io
+import re
+import shutil
 import threading
+import time
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from scripted_bucket import ScriptedBucket
+from waiting import eventually
 
 import stepwise as sw
 from stepwise._evaluate import filing
 from stepwise._evaluate import predict as predicting
+from stepwise._graph.tensor import emit_all
+from stepwise._ops.base import spec
 
 ROWS = 5003
 
@@ -140,6 +147,14 @@ def test_a_finished_one_is_given_again_only_while_the_weights_are_the_same(sessi
     model.assert_whole(0)
 
 
+def test_nor_is_it_given_for_other_names_of_the_columns(tmp_path):
+    session = sw.serial()
+    Model(session, tmp_path, lambda rows, scores: {"a": rows, "b": -scores}).predict()
+    for names in "ba", "ac":
+        with pytest.raises(sw.InvalidRequest, match="another prediction"):
+            Model(session, tmp_path, lambda *it: dict(zip(names, [it[0], -it[1]], strict=True))).predict()  # noqa: B023
+
+
 @pytest.mark.parametrize("victim", ["writer", "holder", "leader"])
 def test_a_machine_that_is_lost_costs_no_row_and_repeats_none(tmp_path, monkeypatch, victim):
     with local(tmp_path, masters=3) as cluster, cluster.session("scores") as session:
@@ -208,3 +223,75 @@ def test_what_cannot_be_written_is_refused(tmp_path):
         Model(sw.serial(), tmp_path).predict(to=tmp_path)
     with pytest.raises(sw.StepFailed, match="'few' has 3 rows, and 'row' has"):
         Model(sw.serial(), tmp_path, lambda rows, _: {"few": rows[:3]}).predict()
+
+
+@pytest.mark.parametrize("frozen_at", ["its upload", "its last request"])
+@pytest.mark.parametrize("file", ["part-000000", "part-000010"])
+def test_a_writer_that_wakes_leaves_a_folder_alone_that_has_been_filled_again(
+    tmp_path, monkeypatch, frozen_at, file
+):
+    def freeze_once(request):
+        is_its = request.method == "PUT" and file in request.key and not is_frozen.is_set()
+        if is_its and (frozen_at == "its upload" or f"/{file}" in request.key):
+            is_frozen.set()
+            may_wake.wait(60)
+            answer = bucket.perform(request)
+            has_woken.set()
+            return answer
+        return bucket.perform(request)
+
+    def crash_once_it_is_frozen(self, *answer, note=filing.Filing.note):
+        if is_frozen.is_set():
+            raise KeyboardInterrupt
+        return note(self, *answer)
+
+    is_frozen, may_wake, has_woken = (threading.Event() for _ in range(3))
+    with ScriptedBucket() as bucket, local(tmp_path, write_roots=bucket.url("out")) as cluster:
+        bucket.script, model = freeze_once, Model(cluster.session("scores"), tmp_path)
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(filing.Filing, "note", crash_once_it_is_frozen)
+            model.predict(to=bucket.url("out/scores"), in_flight=1)
+        time.sleep(0.3)
+        bucket.objects.clear()
+        model.train.run()
+        monkeypatch.setattr(predicting, "FILE_BATCHES", 10)
+        model.predict(to=bucket.url("out/scores"))
+        finished = bucket.under("out/")
+        may_wake.set()
+        assert has_woken.wait(60)
+        time.sleep(0.5)
+        eventually(lambda: bucket.under("out/") == finished)
+
+
+def test_what_a_late_writer_has_left_is_no_part_of_the_next_prediction(session, tmp_path, monkeypatch):
+    model = Model(session, tmp_path)
+    stale = {it: Path(it).read_bytes() for it in model.predict().files[::5]}
+    shutil.rmtree(model.folder)
+    model.train.run()
+    after_batches(monkeypatch, {20: lambda: [Path(name).write_bytes(it) for name, it in stale.items()]})
+    assert model.predict().rows == ROWS
+    model.assert_whole(1)
+
+
+def test_the_marker_does_not_let_its_readers_write(tmp_path, monkeypatch):
+    def crash():
+        raise KeyboardInterrupt
+
+    with local(tmp_path, tls=True) as cluster:
+        model = Model(cluster.session("scores", user="ada"), tmp_path)
+        after_batches(monkeypatch, {0: crash})
+        with pytest.raises(KeyboardInterrupt):
+            model.predict()
+        other, marker = (
+            cluster.session("other", user="bob"),
+            (model.folder / "UNFINISHED.parquet").read_text(),
+        )
+        for token in {marker, marker[:1], *re.findall(r"[\w-]{8,}", marker)}:
+            g, target = sw.Graph(), {"folder": str(model.folder), "token": token, "columns": ["row"]}
+            inputs = [g.input("order", (5,), "int64"), g.input("row", (None,), "int64")]
+            step = other.compile(emit_all(spec("write_rows", target=target), inputs)[0])
+            hash = step.run({"order": filing.Order(0), "row": [7]}).value[0]
+            with pytest.raises(sw.StepFailed, match="is another prediction's"):
+                eventually(lambda: step.run({"order": (-1, 0, 0, 1, hash), "row": [7]}).value[2] == 2)  # noqa: B023
+        model.predict()
+        model.assert_whole(0)

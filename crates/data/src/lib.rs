@@ -41,7 +41,7 @@ pub use lane::{Lanes, Loading, Waker};
 pub use outbox::Outbox;
 pub use output::Folder;
 pub use roots::Roots;
-pub use samples::{Sample, find_copy, witnesses};
+pub use samples::{Sample, Samples, find_copy, witnesses};
 pub use survey::{Landed, Surveyed, list, survey, survey_each};
 pub use tensor_file::{HeaderCache, HeaderRoom, TensorRead, TensorRows};
 pub use value::{hash_of, key_of};

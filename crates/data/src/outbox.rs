@@ -1,7 +1,7 @@
 //! The batches that a task has been given to write, and the files that it is making of them. Nothing here blocks.
 //!
-//! A file is written only while its folder's marker has the prediction's token. Whoever put that there could write the folder, and
-//! it goes before the result counts as finished. Any write that is late has the same rows as the file that it replaces.
+//! A file is written only while its folder's marker has the hash of the prediction's token. Whoever put that there could write the
+//! folder, and it goes before the result counts as finished. Any write that is late has the same rows as the file that it replaces.
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{Hash, Hasher};
@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
+use sha2::{Digest, Sha256};
 use stepwise_graph::ops::{FileState, Outputs, Target, WriteRows};
 use stepwise_tensor::account::{self, Reservation, charging};
 use stepwise_tensor::{DType, Tensor};
@@ -19,6 +20,8 @@ use crate::{DataError, Result, Roots};
 
 /// The file that stands in a folder until its prediction has finished. Its name makes every reader of Parquet refuse the folder.
 const MARKER: &str = "UNFINISHED.parquet";
+/// A prediction's files have this many digits of its token's hash in their names, which tells them from any other's.
+const TAG_DIGITS: usize = 16;
 /// A prediction's batches are kept for so long after its last plan has gone, in case another follows.
 const KEPT_WITHOUT_A_PLAN: Duration = Duration::from_secs(10);
 /// The most files of one prediction that a task writes at once.
@@ -140,20 +143,20 @@ impl Job {
 }
 
 fn write(roots: &Roots, target: &Target, file: u64, batches: Vec<Batch>) -> Result<()> {
-    let (name, folder) = (format!("part-{file:06}.parquet"), roots.folder(&target.folder)?);
+    let seal = String::from_iter(Sha256::digest(&target.token).iter().map(|byte| format!("{byte:02x}")));
+    let (name, folder) =
+        (format!("part-{file:06}-{}.parquet", &seal[..TAG_DIGITS]), roots.folder(&target.folder)?);
     let batches = Vec::from_iter(batches.iter().map(|it| &it.columns[..]));
     // For the file's bytes, and for the pages and levels on their way there.
     let _memory =
         Reservation::of(2 * batches.iter().copied().flatten().map(|it| it.bytes().len()).sum::<usize>())?;
     let bytes =
         parquet_of(&target.columns, &batches).map_err(|error| DataError::file(&target.folder, error))?;
-    match folder.get(MARKER)? {
-        Some(marker) if !target.token.is_empty() && marker.starts_with(target.token.as_bytes()) => {
-            folder.put(&name, bytes.into(), true).map(drop)
-        }
+    folder.put_while(&name, bytes.into(), || match folder.get(MARKER)? {
+        Some(marker) if marker.starts_with(seal.as_bytes()) => Ok(()),
         _ => Err(DataError::file(
             &target.folder,
             format!("its {MARKER} is missing, or is another prediction's"),
         )),
-    }
+    })
 }

@@ -37,6 +37,10 @@ fn inside(folder: &File, name: &str) -> String {
     format!("/proc/self/fd/{}/{name}", folder.as_raw_fd())
 }
 
+fn draft_of(name: &str) -> String {
+    format!(".{name}.{:x}.tmp", RandomState::new().hash_one(name))
+}
+
 impl Folder {
     /// A small file, if it is there.
     pub fn get(&self, name: &str) -> Result<Option<Bytes>> {
@@ -62,7 +66,7 @@ impl Folder {
     pub fn put(&self, name: &str, bytes: Bytes, may_replace: bool) -> Result<bool> {
         let outcome = match &self.held {
             Held::Local(folder) => {
-                let draft = inside(folder, &format!(".{name}.{:x}.tmp", RandomState::new().hash_one(name)));
+                let draft = inside(folder, &draft_of(name));
                 let outcome = File::create_new(&draft).and_then(|mut file| {
                     file.write_all(&bytes)?;
                     file.sync_all()?;
@@ -82,6 +86,30 @@ impl Folder {
             }),
         };
         Ok(self.unless(ErrorKind::AlreadyExists, name, outcome.map_err(exists_if_refused))?.is_some())
+    }
+
+    /// Makes a file durable if `check` passes, in place of any other.
+    ///
+    /// Rule: however long this is frozen, the file appears only if the folder has not been emptied since a check. The last check comes
+    /// once a draft is in the folder, and the file is made of that draft, which goes with everything else.
+    pub(crate) fn put_while(&self, name: &str, bytes: Bytes, check: impl Fn() -> Result<()>) -> Result<()> {
+        check()?;
+        let draft = draft_of(name);
+        let outcome = self.put(&draft, bytes, true).and_then(|_| check()).and_then(|()| {
+            let made = match &self.held {
+                Held::Local(folder) => fs::rename(inside(folder, &draft), inside(folder, name))
+                    .and_then(|()| File::open(inside(folder, "."))?.sync_all()),
+                Held::Bucket(bucket, prefix) => wait(async {
+                    let ([from, to], client) =
+                        ([&draft, name].map(|it| prefix.clone().join(it)), bucket.client()?);
+                    tokio::time::timeout(LONGEST_UPLOAD, client.copy(&from, &to)).await?.map_err(classify)
+                }),
+            };
+            made.map_err(|error| blame(&format!("{}/{name}", self.place), error))
+        });
+        // The prediction deletes any that is left.
+        let _ = self.remove(&draft);
+        outcome
     }
 
     /// It need not be there.

@@ -6,9 +6,9 @@
 //!
 //! Where all rows are common, none is a witness of anything. So a sample also has the file's *run*, a hash of its first rows in order.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
 
 use stepwise_graph::ops::Column;
 use twox_hash::XxHash3_64;
@@ -41,6 +41,8 @@ const LEADING_BITS: u32 = 48;
 const RUN_START_ROWS: usize = 64;
 /// How many places in a data file are compared with runs in full. Rows that come round in a cycle could begin one anywhere.
 const MOST_RUNS_COMPARED: usize = 64;
+/// A row that is a witness of more files than this is evidence for no more of them, so common rows do not cost a search every sample.
+const MOST_OWNERS: usize = 256;
 
 /// What is kept of a file's rows: the sum of their hashes, or 0 if they have not all been read, and what `witnesses` gives.
 pub type Sample = (u64, Vec<u64>);
@@ -133,6 +135,7 @@ fn top(hash: u64, bits: u32) -> u64 {
 }
 
 /// Searches new files for the rows of other files. The first `samples` are those of the new files themselves, in order.
+/// The `known` ones count as following them all.
 ///
 /// Gives each new file's sum, and if any holds another file's rows, its index and that of the other's sample.
 pub fn find_copy(
@@ -141,8 +144,11 @@ pub fn find_copy(
     names: &[String],
     columns: Arc<[Column]>,
     samples: Vec<Sample>,
+    known: Arc<Samples>,
 ) -> Result<(Vec<u64>, Option<[usize; 2]>)> {
-    let search = Arc::new(Search::new(samples));
+    let mut search = Search { given: Index::default(), known };
+    samples.into_iter().for_each(|it| search.given.add(it));
+    let search = Arc::new(search);
     let together = Arc::new(Mutex::new(Tally::default()));
     let indices: HashMap<_, _> = names.iter().cloned().zip(0..).collect();
     let shared = (search.clone(), together.clone());
@@ -150,18 +156,17 @@ pub fn find_copy(
         let ((search, together), at) = (&shared, indices[&name]);
         let file = ParquetFile::new(roots.open(&place)?, |_| ())?;
         let tally = unless_undecodable(search.tally(&file, at, &columns))?;
-        let own: HashMap<_, _> = search.samples[at].1.iter().map(|&it| (it, tally.times(it))).collect();
-        let touched: HashSet<_> = tally.hits.keys().flat_map(|it| &search.owners[it]).copied().collect();
-        let chance = tally.chance_of_once();
-        let held =
-            touched.into_iter().filter(|&it| it != at && tally.holds(&search.samples[it], chance)).min();
+        let (sought, chance) = (search.sought(), tally.chance_of_once());
+        let own: HashMap<_, _> = sought.sample(at).1.iter().map(|&it| (it, tally.times(it))).collect();
+        let held = sought.touched(&tally).find(|&it| it != at && tally.holds(sought.sample(it), chance));
         together.lock().expect("counting does not panic").add(&tally);
         Ok((tally.sum, own, held.or(tally.runs.first().copied()).map(|sample| [at, sample])))
     })?;
     // A file's rows may also have been dealt out among several.
     let together = together.lock().expect("counting does not panic");
-    let chance = together.chance_of_once();
-    let dealt = search.samples.iter().enumerate().find_map(|(at, sample)| {
+    let (sought, chance) = (search.sought(), together.chance_of_once());
+    let dealt = sought.touched(&together).find_map(|at| {
+        let sample = sought.sample(at);
         let is_held = searched.get(at).map_or_else(
             || together.holds(sample, chance),
             |(_, own, _)| {
@@ -177,32 +182,87 @@ pub fn find_copy(
     Ok((searched.into_iter().map(|it| it.0).collect(), copy))
 }
 
-/// What is sought.
-struct Search {
+/// Samples that are kept from one search to the next. A search takes hardly longer for their number.
+#[derive(Default)]
+pub struct Samples(RwLock<Index>);
+
+impl Samples {
+    /// It is numbered after those before.
+    pub fn add(&self, sample: Sample) {
+        self.0.write().expect("indexing does not panic").add(sample);
+    }
+}
+
+#[derive(Default)]
+struct Index {
     samples: Vec<Sample>,
-    /// The samples that have each witness.
-    owners: HashMap<u64, Vec<usize>>,
-    /// The top bits of the witnesses, for their first column and for their leading ones.
-    firsts: HashSet<u64>,
-    leads: HashSet<u64>,
+    /// Each witness, with a sample that has it.
+    owners: BTreeSet<(u64, usize)>,
+    /// The top bits of the witnesses, for their first column.
+    firsts: HashSet<u32>,
     /// By how they start, the runs and their samples.
     runs: HashMap<u64, Vec<(u64, usize)>>,
 }
 
+impl Index {
+    fn add(&mut self, (sum, mut words): Sample) {
+        let at = self.samples.len();
+        if let [start, whole @ (1..)] = Vec::from_iter(words.drain(..words.len().min(2)))[..] {
+            self.runs.entry(start).or_default().push((whole, at));
+        }
+        self.owners.extend(words.iter().map(|&witness| (witness, at)));
+        self.firsts.extend(words.iter().map(|&witness| top(witness, FIRST_COLUMN_BITS) as u32));
+        self.samples.push((sum, words));
+    }
+
+    /// The samples that have a witness with these top bits of a hash.
+    fn owners(&self, hash: u64, bits: u32) -> impl Iterator<Item = usize> {
+        let rest = u64::MAX.checked_shr(bits).unwrap_or(0);
+        self.owners.range((hash & !rest, 0)..=(hash | rest, usize::MAX)).map(|it| it.1).take(MOST_OWNERS)
+    }
+}
+
+struct Search {
+    given: Index,
+    known: Arc<Samples>,
+}
+
+/// All the samples of a search. It is never held during a read, which may hang.
+struct Sought<'a>(&'a Index, RwLockReadGuard<'a, Index>);
+
+impl Sought<'_> {
+    /// Each with the number of its first sample.
+    fn indices(&self) -> impl Iterator<Item = (usize, &Index)> {
+        [(0, self.0), (self.0.samples.len(), &*self.1)].into_iter()
+    }
+
+    fn sample(&self, at: usize) -> &Sample {
+        self.0.samples.get(at).unwrap_or_else(|| &self.1.samples[at - self.0.samples.len()])
+    }
+
+    fn has_first(&self, hash: u64) -> bool {
+        self.indices().any(|(_, it)| it.firsts.contains(&(top(hash, FIRST_COLUMN_BITS) as u32)))
+    }
+
+    fn owners(&self, hash: u64, bits: u32) -> impl Iterator<Item = usize> {
+        self.indices().flat_map(move |(first, index)| index.owners(hash, bits).map(move |it| first + it))
+    }
+
+    fn runs(&self, start: u64) -> impl Iterator<Item = (u64, usize)> {
+        self.indices().flat_map(move |(first, index)| {
+            index.runs.get(&start).into_iter().flatten().map(move |&(whole, at)| (whole, first + at))
+        })
+    }
+
+    /// The samples of which any witness has been seen. They ascend.
+    fn touched(&self, tally: &Tally) -> impl Iterator<Item = usize> + use<> {
+        BTreeSet::from_iter(tally.hits.keys().flat_map(|&it| self.owners(it, u64::BITS))).into_iter()
+    }
+}
+
 impl Search {
-    fn new(mut samples: Vec<Sample>) -> Self {
-        let mut runs = HashMap::<u64, Vec<_>>::new();
-        for (at, (_, words)) in samples.iter_mut().enumerate() {
-            if let [start, whole @ (1..)] = Vec::from_iter(words.drain(..words.len().min(2)))[..] {
-                runs.entry(start).or_default().push((whole, at));
-            }
-        }
-        let mut owners = HashMap::<u64, Vec<usize>>::new();
-        for (at, (_, witnesses)) in samples.iter().enumerate() {
-            witnesses.iter().for_each(|&witness| owners.entry(witness).or_default().push(at));
-        }
-        let tops = |bits| owners.keys().map(|&hash| top(hash, bits)).collect();
-        Self { firsts: tops(FIRST_COLUMN_BITS), leads: tops(LEADING_BITS), samples, owners, runs }
+    fn sought(&self) -> Sought<'_> {
+        Sought(&self.given, self.known.0.read().expect("indexing does not panic"))
     }
 
     fn tally(&self, file: &ParquetFile, index: usize, columns: &[Column]) -> Result<Tally> {
@@ -217,23 +277,25 @@ impl Search {
         for start in (0..file.rows).step_by(SEARCHED_ROWS as usize) {
             let mut hashes = vec![0; SEARCHED_ROWS.min(file.rows - start) as usize];
             take_in(&mut hashes, start, 0..2)?;
-            let mut suspects = Vec::new();
+            let (sought, mut suspects) = (self.sought(), Vec::new());
             for (row, &hash) in hashes.iter().enumerate() {
                 tally.sum = tally.sum.wrapping_add(hash);
                 tally.count(hash, 1);
                 rolling = rolled(rolling, hash);
-                if let Some(runs) = self.runs.get(&rolling).filter(|_| starts.len() < MOST_RUNS_COMPARED) {
+                if starts.len() < MOST_RUNS_COMPARED && sought.runs(rolling).next().is_some() {
+                    let runs = Vec::from_iter(sought.runs(rolling));
                     starts.push(((start + row as u64 + 1).saturating_sub(RUN_START_ROWS as u64), runs));
                 }
-                if self.firsts.contains(&top(hash, FIRST_COLUMN_BITS)) {
+                if sought.has_first(hash) {
                     *tally.firsts.entry(top(hash, FIRST_COLUMN_BITS)).or_default() += 1;
-                    suspects.extend(self.leads.contains(&top(hash, LEADING_BITS)).then_some(row));
+                    suspects.extend(sought.owners(hash, LEADING_BITS).next().map(|_| row));
                 }
             }
+            drop(sought);
             let (Some(&first), Some(&last)) = (suspects.first(), suspects.last()) else { continue };
             take_in(&mut hashes[first..=last], start + first as u64, 2..columns.len())?;
-            for hash in suspects.into_iter().map(|row| hashes[row]).filter(|it| self.owners.contains_key(it))
-            {
+            let (sought, whole) = (self.sought(), suspects.into_iter().map(|row| hashes[row]));
+            for hash in whole.filter(|&it| sought.owners(it, u64::BITS).next().is_some()) {
                 tally.note(hash, Hit { times: 1, files: [index; 2] });
             }
         }

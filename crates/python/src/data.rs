@@ -23,6 +23,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<Files>()?;
+    module.add_class::<Samples>()?;
     module.add_class::<Watch>()?;
     module.add_function(wrap_pyfunction!(hashes_of, module)?)?;
     module.add_function(wrap_pyfunction!(keys_of, module)?)
@@ -129,10 +130,33 @@ impl Files {
         names: Vec<String>,
         columns: &str,
         samples: Vec<stepwise_data::Sample>,
+        known: &Samples,
     ) -> PyResult<(Vec<u64>, Option<[usize; 2]>)> {
-        let (roots, columns) = (self.0.clone(), columns_in(columns)?);
-        interruptibly(py, move || stepwise_data::find_copy(&roots, &folder, &names, columns, samples))?
+        let (roots, columns, known) = (self.0.clone(), columns_in(columns)?, known.0.clone());
+        interruptibly(py, move || stepwise_data::find_copy(&roots, &folder, &names, columns, samples, known))?
             .map_err(os_error)
+    }
+}
+
+/// See [`stepwise_data::Samples`].
+#[pyclass(frozen, module = "stepwise._core")]
+struct Samples(Arc<stepwise_data::Samples>);
+
+#[pymethods]
+impl Samples {
+    #[new]
+    fn new() -> Self {
+        Self(Arc::default())
+    }
+
+    /// Each is its sum and then its other words, little-endian.
+    fn add(&self, py: Python<'_>, samples: Vec<Vec<u8>>) {
+        py.detach(|| {
+            for sample in samples {
+                let mut words = sample.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
+                self.0.add((words.next().unwrap_or(0), words.collect()));
+            }
+        });
     }
 }
 

@@ -2,11 +2,15 @@
 
 `UNFINISHED.parquet` is there from before the first file until after the last. It is no Parquet file, so
 every reader refuses the folder. It names the weights, so a later program goes on with the same ones.
+
+Its first line is the job's *seal*: the hash of a token, which the workers must be shown before they write.
+The token is the name of the job's checkpoint, so only those who may open the workspace can learn it.
 """
 
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import json
 import os
 import re
@@ -18,16 +22,20 @@ from stepwise.data import listing
 from stepwise.errors import InvalidRequest, Unavailable
 
 MARKER, SUCCESS = "UNFINISHED.parquet", "_SUCCESS"
-_PART = re.compile(r"part-(\d{6,})\.parquet")
+_PART = re.compile(r"part-(\d{6,})-([0-9a-f]{16})\.parquet")
 _DRAFT = re.compile(r"\..+\.[0-9a-f]+\.tmp")
+
+
+def seal_of(token: str) -> str:
+    return hashlib.sha256(token.encode()).hexdigest()
 
 
 class Job(NamedTuple):
     """What both files hold."""
 
-    token: str
+    seal: str
     work: str
-    """A hash of the step, its files and their order."""
+    """A hash of the step, its columns' names, its files and their order."""
     batches_a_file: int
     checkpoint: str
     step: int
@@ -35,7 +43,7 @@ class Job(NamedTuple):
     """What told the step's variables from any others at that step, if that is known."""
 
     def encode(self) -> bytes:
-        return f"{self.token}\n{json.dumps({'format': 1, **self._asdict()})}\n".encode()
+        return f"{self.seal}\n{json.dumps({'format': 1, **self._asdict()})}\n".encode()
 
 
 class Destination:
@@ -71,14 +79,29 @@ class Destination:
                 os.makedirs(self.folder, exist_ok=True)
             self._files.put(self.folder, MARKER, job.encode(), False)
 
-    def parts(self) -> dict[int, str]:
-        return {int(found[1]): it for it in self._names() if (found := _PART.fullmatch(it))}
+    def parts(self, job: Job) -> dict[int, str]:
+        matches = filter(None, map(_PART.fullmatch, self._names()))
+        return {int(it[1]): it[0] for it in matches if job.seal.startswith(it[2])}
+
+    def sweep(self, job: Job) -> None:
+        """Deletes what the writers of a job that was here before have left, or could still make a file of.
+
+        Drafts go first, since one may become a file until then.
+        """
+        for is_of_kind in _DRAFT.fullmatch, _PART.fullmatch:
+            found = [_PART.search(it) for it in self._names() if is_of_kind(it)]
+            if job not in (self.job(MARKER), self.job(SUCCESS)):
+                raise InvalidRequest(f"{self.folder} is being changed by another program")
+            with _explained():
+                for name in (it.string for it in found if it and not job.seal.startswith(it[2])):
+                    self._files.remove(self.folder, name)
 
     def rows(self, names: list[str]) -> int:
         with _explained():
             return sum(it["file"]["rows"] for it in json.loads(self._files.survey(self.folder, names, "[]")))
 
     def finish(self, job: Job) -> None:
+        self.sweep(job)
         with _explained():
             self._files.put(self.folder, SUCCESS, job.encode(), True)
             for name in [MARKER, *filter(_DRAFT.fullmatch, self._names())]:

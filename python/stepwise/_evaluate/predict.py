@@ -19,7 +19,7 @@ import numpy as np
 from tqdm.auto import tqdm
 
 from stepwise import _core
-from stepwise._evaluate.destination import MARKER, SUCCESS, Destination, Job
+from stepwise._evaluate.destination import MARKER, SUCCESS, Destination, Job, seal_of
 from stepwise._evaluate.filing import Filing, Order
 from stepwise._evaluate.scoring import Reader, Scoring, WeightsMayHaveChanged, under_way
 from stepwise._graph.origin import graph_error
@@ -109,40 +109,55 @@ class _Predicting(Scoring):
                 )
         built = build_step(self._fetch, step._updates, self._fed)
         feeds = _core.Feeds(built.native, built.order_feeds(self._feeds_of(0)))
-        self._work = (
-            f"{hash_of([step.session._folder(), _core.Interpreter.fingerprint(built.native, feeds)]):x}"
-        )
+        work = _core.Interpreter.fingerprint(built.native, feeds)
+        self._work = f"{hash_of([step.session._folder(), work, list(self._fetch)]):x}"
 
     def run(self, wanted: Checkpoint | str | None) -> Prediction:
         destination, session = self._destination, self._step.session
         job = self._patiently(lambda: destination.job(MARKER))
         is_finished = job is None and (job := self._patiently(lambda: destination.job(SUCCESS))) is not None
         job = self._job = job or self._begin(wanted)
+        names = (name for it in self._patiently(self._checkpoints) for name in it.names)
+        token = self._token = next((it for it in names if seal_of(it) == job.seal), None)
         if job.work != self._work or (wanted is not None and self._find(wanted).id != job.checkpoint):
             raise InvalidRequest(
                 f"{destination.folder} has another prediction. Choose a new folder, or delete it"
-                + ("" if is_finished else f" and release the checkpoint {job.token!r}")
+                + (f" and release the checkpoint {token!r}" if token else "")
             )
         if is_finished and wanted is None and self._last_loss_if_as_saved(session) is None:
             raise InvalidRequest(
                 f"{destination.folder} has a prediction from earlier weights. Delete it, or choose another"
             )
-        if not is_finished and self._unwritten() and not self._run_in_place():
-            self.run_in_fork(job.checkpoint, self._write)
+        if not is_finished and self._unwritten():
+            if token is None:
+                raise InvalidRequest(
+                    f"{destination.folder} has an unfinished prediction whose checkpoint has been released. "
+                    "Delete it, or choose another"
+                )
+            self._patiently(lambda: destination.sweep(job))
+            if not self._run_in_place():
+                self.run_in_fork(job.checkpoint, self._write)
         if lacking := self._unwritten():
             raise InvalidRequest(
                 f"{destination.folder} lacks the file {lacking[0]}, which was written. Every machine must "
                 "have that very folder, and nothing else may change it"
             )
-        names = [it for _, it in sorted(self._patiently(destination.parts).items())]
-        rows = self._patiently(lambda: destination.rows(names))
+        parts = [it for _, it in sorted(self._patiently(lambda: destination.parts(job)).items())]
+        rows = self._patiently(lambda: destination.rows(parts))
         self._patiently(lambda: destination.finish(job))
-        self._release(job.token)
-        return Prediction([f"{destination.folder}/{it}" for it in names], rows, job.checkpoint)
+        if token is not None:
+            self._release(token)
+        return Prediction([f"{destination.folder}/{it}" for it in parts], rows, job.checkpoint)
+
+    def _checkpoints(self) -> list[Checkpoint]:
+        """A new session has no loss to hear of."""
+        with self._step.session._open_onlooker() as session:
+            return session.checkpoints()
 
     def _begin(self, wanted: Checkpoint | str | None) -> Job:
         """That of the folder's marker, which another program may have been the first to put there."""
-        destination, session, token = self._destination, self._step.session, f"predict-{secrets.token_hex(8)}"
+        destination, session = self._destination, self._step.session
+        token = f"predict-{secrets.token_hex(16)}"
         self._patiently(destination.check_is_empty)
         self._patiently(lambda: self._check_columns(session))
         variables = self._identify() if wanted is None else None
@@ -154,14 +169,14 @@ class _Predicting(Scoring):
         )
         rows = min(FILE_ROWS, FILE_BYTES // row_bytes)
         size = min(max(rows // self._data._order.batch_size, 1), FILE_BATCHES)
-        job: Job | None = Job(token, self._work, size, saved.id, saved.step, variables)
+        job: Job | None = Job(seal_of(token), self._work, size, saved.id, saved.step, variables)
         try:
             self._patiently(lambda: destination.begin(Job(*job or ())))
             job = self._patiently(lambda: destination.job(MARKER))
         except InvalidRequest:
             self._release(token)
             raise
-        if job is None or job.token != token:
+        if job is None or job.seal != seal_of(token):
             self._release(token)
         if job is None:
             raise InvalidRequest(f"{destination.folder} is being changed by another program")
@@ -209,7 +224,7 @@ class _Predicting(Scoring):
 
     def _unwritten(self) -> list[int]:
         written, files = (
-            self._patiently(self._destination.parts),
+            self._patiently(lambda: self._destination.parts(self._job)),
             -(-self._data.steps_per_epoch // self._job.batches_a_file),
         )
         return [it for it in range(files) if it not in written]
@@ -251,7 +266,7 @@ class _Predicting(Scoring):
 
     def _writer(self, session: Session) -> CompiledStep:
         graph = self._data._graph
-        target = {"folder": self._destination.folder, "token": self._job.token, "columns": list(self._fetch)}
+        target = {"folder": self._destination.folder, "token": self._token, "columns": list(self._fetch)}
         with graph.place():
             order = (
                 graph.inputs[_ORDER]

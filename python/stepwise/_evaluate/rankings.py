@@ -160,7 +160,7 @@ class Ranking(Measure):
             places = labels.ravel()
             is_sound = (places >= 0) & (places < width) | (places == self._padding)
             self._require(is_sound, places, f"labels from 0 to {width - 1}")
-            labels = places[:, None] == np.arange(width)
+            labels = (places[:, None] == np.arange(width)) & (places != self._padding)[:, None]
         self._check(labels.ravel(), scores.ravel())
         cut = max(width - self._k, 0)
         leading = (

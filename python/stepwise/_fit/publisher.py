@@ -9,9 +9,11 @@ from __future__ import annotations
 
 import contextlib
 import hashlib
+import re
 import threading
 import time
 import warnings
+from collections import deque
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -23,6 +25,9 @@ from stepwise.errors import CheckpointError, Denied, Error, InvalidRequest, Step
 
 RETRY_SECONDS = 0.5
 """The pause before a shipment that has failed is made again."""
+FOLDERS_KEPT = 7
+"""A workspace keeps the last checkpoint of so many publications. The next shipment to any other is whole."""
+_NAME = re.compile(r"published-[0-9a-f]{8}-\d+")
 
 
 class _Last(NamedTuple):
@@ -30,7 +35,14 @@ class _Last(NamedTuple):
 
     number: int
     step: int | None = None
-    """That of its checkpoint, if that still has its name, so that a delta can follow."""
+    """That of its checkpoint, if it is of this workspace."""
+    is_named: bool = False
+    """Whether that still has its name, so that a delta can follow."""
+
+
+class _Offer(NamedTuple):
+    checkpoint: Checkpoint
+    may_be_first: bool
 
 
 class Publisher:
@@ -49,7 +61,8 @@ class Publisher:
         self._failing_since: float | None = None
         self._was_refused = False
         self._changed = threading.Condition()
-        self._due: Checkpoint | None = None
+        self._due: deque[_Offer] = deque()
+        """An offer of an earlier step waits its turn, since a restore may have undone the later one."""
         self._has_ended = False
         self._failure: BaseException | None = None
         self.shipments: list[str] = []
@@ -63,7 +76,7 @@ class Publisher:
         try:
             yield
             with self._changed:
-                self._changed.wait_for(lambda: self._due is None or self._failure is not None)
+                self._changed.wait_for(lambda: not self._due or self._failure is not None)
             self.check()
         except Exception:
             self._end()
@@ -74,11 +87,12 @@ class Publisher:
             self._end()
         thread.join()
 
-    def offer(self, checkpoint: Checkpoint) -> None:
+    def offer(self, checkpoint: Checkpoint, may_be_first: bool = True) -> None:
         with self._changed:
-            if self._due is None or self._due.step < checkpoint.step:
-                self._due = checkpoint
-                self._changed.notify_all()
+            while self._due and self._due[-1].checkpoint.step <= checkpoint.step:
+                may_be_first |= self._due.pop().may_be_first
+            self._due.append(_Offer(checkpoint, may_be_first))
+            self._changed.notify_all()
 
     def check(self) -> None:
         """Raises what has made it give up."""
@@ -106,18 +120,19 @@ class Publisher:
 
     def _keep_up(self, keeper: Session) -> None:
         while due := self._await_due(0):
-            self._ship(keeper, due)
+            self._ship(keeper, *due)
             self._failing_since, self._was_refused = None, False
             with self._changed:
-                self._due = None if self._due is due else self._due
+                if self._due and self._due[0] is due:
+                    self._due.popleft()
                 self._changed.notify_all()
 
-    def _await_due(self, pause: float) -> Checkpoint | None:
+    def _await_due(self, pause: float) -> _Offer | None:
         """None once the loop has ended."""
         with self._changed:
             self._changed.wait_for(lambda: self._has_ended, pause)
-            self._changed.wait_for(lambda: self._has_ended or self._due is not None)
-            return None if self._has_ended else self._due
+            self._changed.wait_for(lambda: self._has_ended or self._due)
+            return None if self._has_ended else self._due[0]
 
     def _bear(self, error: Exception) -> None:
         """Raises if it is to give up."""
@@ -135,14 +150,16 @@ class Publisher:
                 f"once this is mended: {error}"
             ) from error
 
-    def _ship(self, keeper: Session, checkpoint: Checkpoint) -> None:
+    def _ship(self, keeper: Session, checkpoint: Checkpoint, may_be_first: bool) -> None:
         publication = self._publication
         last = self._last = self._last or self._find_last(keeper)
+        if (last.number < 0 and not may_be_first) or (last.is_named and checkpoint.step == last.step):
+            return
         # A program that is run again passes over its finished loops, whose saves are older.
-        if last.step is not None and checkpoint.step <= last.step:
+        if last.step is not None and checkpoint.step < last.step and last.step in keeper._outline().steps:
             return
         place, name = publication._place(last.number + 1), f"{self._stem}{last.number + 1}"
-        since = None if last.step is None else f"{self._stem}{last.number}"
+        since = f"{self._stem}{last.number}" if last.is_named else None
         keeper.keep(checkpoint, name, replace=True)
         serving.export(
             self._store,
@@ -156,7 +173,7 @@ class Publisher:
             file_bytes=publication.file_bytes,
             progress=False,
         )
-        self._last = _Last(last.number + 1, checkpoint.step)
+        self._last = _Last(last.number + 1, checkpoint.step, is_named=True)
         self.shipments.append(place)
         if since is not None:
             keeper.release(since)
@@ -170,10 +187,19 @@ class Publisher:
             found = None if last else publication._describe(number)
             is_ours = found and (found.workspace, found.step) == (keeper.workspace, named[number].step)
             if is_ours and not publication._describe(number + 1) and _is_sound(keeper, named[number]):
-                last = _Last(number, named[number].step)
+                last = _Last(number, named[number].step, is_named=True)
             else:
                 keeper.release(f"{self._stem}{number}")
-        return last or _Last(max(publication._numbers(), default=-1))
+        names = (name for it in sorted(checkpoints, key=lambda it: -it.step) for name in it.names)
+        others = [it for it in names if _NAME.fullmatch(it) and not it.startswith(self._stem)]
+        for name in others[FOLDERS_KEPT - 1 :]:
+            keeper.release(name)
+        if last is not None:
+            return last
+        found = (
+            None if (number := max(publication._numbers(), default=-1)) < 0 else publication._describe(number)
+        )
+        return _Last(number, found.step if found and found.workspace == keeper.workspace else None)
 
 
 def _is_sound(keeper: Session, checkpoint: Checkpoint) -> bool:

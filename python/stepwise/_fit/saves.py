@@ -54,6 +54,8 @@ class Saver:
         self._failing_since: float | None = None
         self.safe = 0
         """Batches before this index are in a checkpoint."""
+        self._has_offered = publisher is None
+        """Otherwise the servers may have other weights than the workspace, as after a restore."""
         self._counting = threading.Lock()
         self.backstop = Backstop(session, self._every_seconds, self._count)
 
@@ -65,16 +67,16 @@ class Saver:
     def start_if_due(self, submitted: int, committed: int, hurry: bool) -> None:
         """`submitted` and `committed` count batches from the first."""
         if self.is_due(submitted, hurry):
-            self._under_way = self._session.start_save(), committed
+            self._under_way, self._has_offered = (self._session.start_save(), committed), True
             # The loop may be waiting for a batch by the time that it is done.
             self._under_way[0].add_done_callback(
-                lambda it: None if it.exception() else self._offer(it.result())
+                lambda it: None if it.exception() else self._offer(it.result(), may_be_first=submitted > 0)
             )
             self._last_index, self._last_time = submitted, time.monotonic()
 
     def start_if_unsaved(self, done: int) -> None:
         """For a loop that is waiting for files, with no batch under way."""
-        if done > self.safe:
+        if done > self.safe or not self._has_offered:
             self.start_if_due(done, done, hurry=False)
 
     def is_due(self, submitted: int, hurry: bool) -> bool:
@@ -100,7 +102,7 @@ class Saver:
             return
         (future, committed), self._under_way = self._under_way, None
         try:
-            self._keep(future.result())
+            self._keep(future.result(), may_be_first=committed > 0)
             self.safe, self._failing_since = committed, None
         except StepsLost:
             raise
@@ -118,6 +120,7 @@ class Saver:
         with contextlib.suppress(StepsLost):  # The loop has dealt with that already.
             self.collect(wait=True)
         self._last_index, self.safe = index, min(self.safe, index)
+        self._has_offered = self._publisher is None
         # An earlier call may have left some of these unsaved.
         self.backstop.submitted += index
 
@@ -127,14 +130,15 @@ class Saver:
         if self._at_the_end:
             self._keep(self._at_the_end())
 
-    def _keep(self, checkpoint: Checkpoint) -> None:
+    def _keep(self, checkpoint: Checkpoint, may_be_first: bool = True) -> None:
         with self._counting:
             self.count, self.last = self.count + 1, checkpoint
-        self._offer(checkpoint)
+        self._offer(checkpoint, may_be_first)
 
-    def _offer(self, checkpoint: Checkpoint) -> None:
+    def _offer(self, checkpoint: Checkpoint, may_be_first: bool = True) -> None:
+        """A save from before the first batch begins no publication."""
         if self._publisher is not None:
-            self._publisher.offer(checkpoint)
+            self._publisher.offer(checkpoint, may_be_first)
 
     def _count(self, checkpoint: Checkpoint) -> None:
         """For the backstop's, which may be heard of after a later one."""

@@ -1,55 +1,89 @@
-"""Seeks the rows of taken files in new ones, at a cost that grows only with the logarithm of their number.
+"""Seeks the rows of every taken file in new ones, at a cost that hardly grows with their number.
 
-A compaction writes its file before it deletes the old ones, so nothing else would show it in time. It merges
-files that landed together, and the older they are the more of them. So the samples thin out with age. They
-are taken from the files themselves when they are first needed, and are not stored.
+A compaction writes its file before it deletes the old ones, so nothing else would show it in time. A file's
+sample is committed with it. Any that has none, as after a nightly job, gets one before another file is taken.
 """
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
+import base64
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
+import numpy as np
+
+from stepwise import _core
 from stepwise.data.columns import Column
-from stepwise.data.ledger import Sample
 from stepwise.data.samples import Sampler
 from stepwise.data.survey import File, Survey
+from stepwise.data.taken import Record
 
-SAMPLED_AT_EACH_AGE = 32
-"""A followed dataset samples so many of its last files, of its last even ones, of every fourth and so on."""
-
-
-def sampled_among(count: int) -> list[int]:
-    """Which of so many files are. None that is left out is chosen again when there are more."""
-    strides = (1 << it for it in range(count.bit_length()))
-    return sorted({at for it in strides for at in range(0, count, it)[-SAMPLED_AT_EACH_AGE:]})
+Digest = int | None
 
 
 class Evidence:
-    """The samples of one loop, by their files' digests."""
+    """The samples that some records add up to."""
 
     def __init__(self, columns: Mapping[str, Column]) -> None:
-        self._columns, self._chosen = columns, tuple[int, ...]()
-        self._samples: dict[int | None, Sample] = {}
+        self._columns, self._sampled = columns, tuple[int, ...]()
+        self._held: set[Digest] = set()
+        self._lacking: dict[Digest, None] = {}
+        self._unindexed: dict[Digest, str] = {}
+        self._index, self._indexed = _core.Samples(), list[Digest]()
 
-    def lacks(self, digest: int | None) -> bool:
-        return digest not in self._samples
+    def add(self, record: Record) -> None:
+        if record.sampled:
+            self._lacking |= dict.fromkeys(self._held)
+            self._sampled, self._held, self._unindexed = record.sampled, set(), {}
+            self._index, self._indexed = _core.Samples(), []
+        self._lacking |= {it.digest: None for it in record.files if it.rows and it.digest not in self._held}
+        for digest, sample in record.samples:
+            self._lacking.pop(digest, None)
+            self._held.add(digest)
+            self._unindexed[digest] = sample
 
-    def find_copy(
-        self, new: Survey, group: Sequence[File], wanted: Sequence[int | None], unsampled: Sequence[File]
-    ) -> tuple[File, int | None] | None:
-        """One of the new files, and the digest of another whose rows it has.
+    def other_columns(self, new: Survey) -> tuple[int, ...]:
+        """Those to sample from now on, unless they stay the same."""
+        chosen = Sampler(new, self._columns).choose_columns(self._sampled)
+        return () if chosen == self._sampled else chosen
 
-        `wanted` are the known files to seek. Any that it lacks, and that is not `unsampled`, is given up.
-        """
-        sampler = Sampler(new._replace(files=[*group, *unsampled]), self._columns)
-        columns = self._chosen = sampler.choose_columns(self._chosen)
-        own, others = range(len(group)), range(len(group), len(group) + len(unsampled))
-        self._samples.update(
-            zip((it.digest for it in unsampled), sampler.sample(columns, others), strict=True)
+    def lacking(self, is_expected: Callable[[Digest], bool], most: int) -> list[Digest]:
+        """Some of the files that have no sample."""
+        found = list[Digest]()
+        for digest in list(self._lacking):
+            if not is_expected(digest):
+                del self._lacking[digest]
+            elif len(found) < most:
+                found.append(digest)
+            else:
+                break
+        return found
+
+    def sample(self, new: Survey, files: Sequence[File], asked: Iterable[Digest]) -> Record:
+        """A record with the samples of these files. The others that were asked for have changed or gone."""
+        samples = Sampler(new._replace(files=list(files)), self._columns).sample(
+            self._sampled, range(len(files))
         )
-        self._samples = {it: self._samples.get(it, ()) for it in wanted}
-        known = [it for it in wanted if self._samples[it]]
-        copy = sampler.find_copy(columns, own, [self._samples[it] for it in known])
-        digests = [it.digest for it in group]
-        self._samples.update(zip(digests, sampler.sample(columns, own), strict=True))
-        return None if copy is None else (group[copy[0]], [*digests, *known][copy[1]])
+        for digest in asked:
+            del self._lacking[digest]
+        return Record(0, samples=_encoded(files, samples))
+
+    def search(
+        self, new: Survey, segment: Record, is_expected: Callable[[Digest], bool]
+    ) -> tuple[Record, tuple[File, Digest] | None]:
+        """The segment with its samples; and any of its files that has another's rows, with that digest."""
+        wanted = {digest: it for digest, it in self._unindexed.items() if is_expected(digest)}
+        self._index.add([base64.b64decode(it) for it in wanted.values()])
+        self._held -= self._unindexed.keys() - wanted.keys()
+        self._indexed += wanted
+        self._unindexed.clear()
+        files, own = segment.files, range(len(segment.files))
+        sampler = Sampler(new._replace(files=list(files)), self._columns, self._index)
+        if (copy := sampler.find_copy(self._sampled, own, [])) is None:
+            return segment._replace(samples=_encoded(files, sampler.sample(self._sampled, own))), None
+        other = files[copy[1]].digest if copy[1] in own else self._indexed[copy[1] - len(own)]
+        return segment, (files[copy[0]], other)
+
+
+def _encoded(files: Sequence[File], samples: Sequence[Sequence[int]]) -> tuple[tuple[Digest, str], ...]:
+    texts = (base64.b64encode(np.array(it, "<i8").tobytes()).decode() for it in samples)
+    return tuple(zip((it.digest for it in files), texts, strict=True))

@@ -17,7 +17,7 @@ from stepwise._ops.layout import size
 from stepwise.data import heritage, passes, survey, taken
 from stepwise.data.columns import Column
 from stepwise.data.dataset import Dataset, Options, Order
-from stepwise.data.landings import Known, Terms, Whole, survey_each
+from stepwise.data.known import Known, Terms, Whole, survey_each
 from stepwise.data.ledger import Ledger, hash_of
 from stepwise.data.listing import BadFiles, Place
 from stepwise.data.outset import Outset, Standing, explained
@@ -193,7 +193,7 @@ class Followed(Dataset):
 
         following, lanes, size = self._following, self._lanes or 1, self._order.batch_size
         window = max(self._order.window, size // lanes)
-        flags = self._options.files_expire, following.plain_files
+        flags = self._options.files_expire, self._options.compare_data, following.plain_files
         return Terms(following.place, self.columns, size, lanes, window, *flags, check)
 
     def _first_plan(self) -> Plan:

@@ -8,16 +8,17 @@ from __future__ import annotations
 import heapq
 import json
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Iterator
+from typing import NamedTuple
 
 from stepwise import _core
 from stepwise.data import listing, survey, tables
-from stepwise.data.columns import Column
-from stepwise.data.evidence import Evidence, sampled_among
-from stepwise.data.ledger import hash_of, kind_in
-from stepwise.data.listing import BadFiles, Place
-from stepwise.data.passes import SAY_WHAT_WAS_READ, Refusal, with_meanings
+from stepwise.data.evidence import Evidence
+from stepwise.data.known import Known, Terms, Whole, survey_each
+from stepwise.data.ledger import Entry, Status
+from stepwise.data.links import Links
+from stepwise.data.listing import BadFiles
+from stepwise.data.passes import SAY_WHAT_WAS_READ, Refusal
 from stepwise.data.survey import File, Survey
 from stepwise.data.taken import Log, Record
 
@@ -33,26 +34,10 @@ LONGEST_RETRY_SECONDS = 1.0
 """A followed file with no footer is opened again this often at least."""
 _ENTRY_BYTES = 64
 """What a file takes in the queue beside its name."""
-
-
-class Terms(NamedTuple):
-    """A followed dataset as the program has made it."""
-
-    place: Place
-    columns: Mapping[str, Column]
-    batch_size: int
-    lanes: int
-    window: int
-    files_expire: bool
-    plain_files: bool
-    check: Callable[[Survey], None]
-    """Refuses meanings that other datasets, or the model's sources, have otherwise."""
-
-
-class Whole(NamedTuple):
-    file: File
-    """As a `Record` has it."""
-    surveyed: dict[str, Any]
+_SAY_WHICH = (
+    "If its rows have been trained on, delete it, or name it in the dataset's resume(session, "
+    "already_read=[...]). To train on it, give it to the dataset's take(session, [...])"
+)
 
 
 class _Doubt(NamedTuple):
@@ -65,66 +50,6 @@ class _Doubt(NamedTuple):
     stamp: int | None
 
 
-def survey_each(
-    place: Place, names: Sequence[str], columns: Mapping[str, Column]
-) -> list[Whole | str | None]:
-    """For each file, its footer; or why it has none; or None if it is not Parquet."""
-    wanted = json.dumps([kind._encode(name) for name, kind in columns.items()])
-    found: list[Whole | str | None] = []
-    for landed in json.loads(place.reader.survey_each(place.folder, names, wanted)):
-        if landed == "other" or "unreadable" in landed:
-            found.append(None if landed == "other" else landed["unreadable"])
-            continue
-        surveyed, ends = landed["whole"]
-        file = File(**surveyed["file"], digest=None)
-        partitions = [it for it in f"{place.folder}/{file.name}".split("/")[:-1] if "=" in it]
-        found.append(Whole(file._replace(digest=hash_of([partitions, file.footer, ends])), surveyed))
-    return found
-
-
-class Known:
-    """What some records add up to."""
-
-    def __init__(self, records: Iterable[Record]) -> None:
-        self.files: dict[str, File] = {}
-        self.names: dict[int | None, str] = {}
-        """Where the file with each digest was last."""
-        self.digests: list[int | None] = []
-        """Those, in the order in which they were taken."""
-        self.excused: set[str] = set()
-        self.meanings: dict[int, int] = {}
-        for record in records:
-            self.add(record)
-
-    def add(self, record: Record) -> None:
-        self.excused.update(record.excused)
-        self.meanings.update(record.meanings)
-        for file in record.files:
-            self.files[file.name] = file
-            self.excused.discard(file.name)
-            if file.rows:
-                self.digests += [file.digest] * (file.digest not in self.names)
-                self.names[file.digest] = file.name
-
-    def is_expected(self, name: str) -> bool:
-        """Whether a file with rows should be there."""
-        return name in self.files and self.files[name].rows > 0 and name not in self.excused
-
-    def segment(self, terms: Terms, first: int, group: Sequence[Whole]) -> tuple[Record, Survey]:
-        """The record of these files, if their columns suit. Raises `BadFiles` or `Refusal`."""
-        seen = {name for name, it in terms.columns.items() if self._has_meaning(name, it)}
-        found = survey.settle(terms.place, {it.file.name: it.surveyed for it in group}, terms.columns, seen)
-        terms.check(found)
-        meanings = (
-            with_meanings(self.meanings, found, True, group[0].file.name).items() - self.meanings.items()
-        )
-        batches = -(-sum(it.file.rows for it in group) // terms.batch_size)
-        return Record(first, batches, tuple(it.file for it in group), meanings=tuple(sorted(meanings))), found
-
-    def _has_meaning(self, name: str, column: Column) -> bool:
-        return kind_in(self.meanings, ((column.source or name).lower(), survey.role_of(column))) is not None
-
-
 class Landings:
     """Each call may raise `TimeoutError` or `Unavailable`, and be made again. Any other error is final."""
 
@@ -133,7 +58,9 @@ class Landings:
         """What has been committed, and then what has been planned."""
         self._terms, self._patience, self._known = terms, patience, Known(log.records)
         self._watch = _core.Watch(terms.place.reader, terms.place.folder)
-        self._evidence = Evidence(terms.columns)
+        self._evidence, self._links = Evidence(terms.columns), Links(terms.place, self._known)
+        for record in log.records:
+            self._evidence.add(record)
         self._marks: set[str] = set()
         """Names that show a table's log."""
         self._unchecked: list[tuple[str, int | None]] | None = None
@@ -183,6 +110,7 @@ class Landings:
                 raise
         if (record := self._passing() or self._segment(linger)) is not None:
             self._known.add(record)
+            self._evidence.add(record)
             self.log.append(record)
         return record is not None
 
@@ -253,7 +181,9 @@ class Landings:
                 continue
             elif isinstance(found, str):
                 self._doubt(name, found, self._patience)
-            elif not survey.holds_no_rows(name):
+            elif survey.holds_no_rows(name) or self._is_readable(survey.as_converted(name)):
+                self._doubts.pop(name, None)
+            else:
                 is_begun = not place.bucket and listing.is_shorter(f"{place.folder}/{name}", 4)
                 self._doubt(name, survey.NOT_PARQUET, self._patience if is_begun else GRACE_SECONDS)
             self._stamps.pop(name, None)
@@ -264,7 +194,19 @@ class Landings:
     def _judge(self, whole: Whole) -> None:
         file, known = whole.file, self._known
         name, twin = file.name, self._ready_names.get(file.digest) or known.names.get(file.digest)
-        if name in known.files and known.files[name].digest == file.digest:
+        was_read = self._was_read_by_night(whole)
+        # Only the ends of a large file have been compared.
+        is_unsure = self._terms.compare_data and not whole.is_small and file.rows > 0
+        is_unsure = is_unsure and known.stamps.get(file.digest, file.stamp) != file.stamp
+        if self._links.is_second_path(file, self._unready):
+            self._doubts.pop(name, None)
+        elif is_unsure and (twin == name or not self._is_there(twin or name)):
+            self._doubt(
+                name,
+                f"it has the footer and the ends of {twin}, but another time. {_SAY_WHICH}",
+                GRACE_SECONDS,
+            )
+        elif name in known.files and known.files[name].digest == file.digest:
             has_moved_back = name in known.excused and twin is not None and not self._is_there(twin)
             self._pass_over(file, twin if has_moved_back else None)
         elif known.is_expected(name):
@@ -275,22 +217,35 @@ class Landings:
         elif not file.rows:
             self._pass_over(file, None)
         elif twin is not None and self._is_there(twin):
-            self._doubt(
-                name,
-                f"it is a copy of {twin}. Delete it, or name it in the dataset's resume(session, "
-                "already_read=[...]). To train on both, give it to the dataset's take(session, [...])",
-                GRACE_SECONDS,
-            )
-        elif file.digest in known.names:
+            self._doubt(name, f"it is a copy of {twin}. {_SAY_WHICH}", GRACE_SECONDS)
+        elif file.digest in known.names or was_read:
             self._pass_over(file, twin)
+        elif was_read is None:
+            reason = "it has the footer of a file that was read before the folder was followed"
+            self._doubt(name, f"{reason}, in part or with another time. {_SAY_WHICH}", GRACE_SECONDS)
         else:
             self._unready(twin or name)
             self._doubts.pop(name, None)
             self._ready[name], self._ready_names[file.digest] = (whole, time.monotonic()), name
 
+    def _was_read_by_night(self, whole: Whole) -> bool | None:
+        """None if that cannot be told, or if only some of its rows were."""
+        if not self._known.nightly:
+            return False
+        file = whole.file._replace(digest=whole.surveyed["digest"])
+        entry = Entry.of(self._terms.place.folder, file, Status.FINISHED)
+        alike = self._known.nightly.get(entry.footer, {})
+        if entry.contents in alike:
+            return alike[entry.contents] or None
+        if not alike or whole.is_small:
+            return False
+        return None if self._terms.compare_data or not all(alike.values()) else True
+
     def _is_there(self, name: str) -> bool:
-        place = self._terms.place
-        return name not in self._known.excused and tables.is_readable(place.reader, place.folder, name)
+        return name not in self._known.excused and not name.startswith("../") and self._is_readable(name)
+
+    def _is_readable(self, name: str) -> bool:
+        return tables.is_readable(self._terms.place.reader, self._terms.place.folder, name)
 
     def _pass_over(self, file: File, left: str | None) -> None:
         self._doubts.pop(file.name, None)
@@ -334,23 +289,33 @@ class Landings:
             return None
         record, found = self._known.segment(terms, self.log.end(), group)
         if not terms.files_expire:
-            self._refuse_copied_rows(record, found)
+            if (sampling := self._sampling(found)) is not None:
+                return sampling._replace(first=self.log.end())
+            record = self._without_copied_rows(record, found)
         for whole in group:
             self._unready(whole.file.name)
         return record
 
-    def _refuse_copied_rows(self, segment: Record, found: Survey) -> None:
-        known = self._known
-        wanted = [known.digests[at] for at in sampled_among(len(known.digests))]
-        lacking = [known.names[it] for it in wanted if self._evidence.lacks(it)]
-        surveyed = survey_each(self._terms.place, lacking, {}) if lacking else []
-        unsampled = [it.file for it in surveyed if isinstance(it, Whole) and it.file.digest in wanted]
-        if copy := self._evidence.find_copy(found, segment.files, wanted, unsampled):
-            other = self._ready_names.get(copy[1]) or known.names[copy[1]]
+    def _sampling(self, found: Survey) -> Record | None:
+        """What must come before a segment, for every known file to have a sample."""
+        if columns := self._evidence.other_columns(found):
+            return Record(0, sampled=columns)
+        if not (lacking := self._evidence.lacking(self._known.expects, SURVEYED_AHEAD)):
+            return None
+        surveyed = survey_each(self._terms.place, [self._known.names[it] for it in lacking], {})
+        files = [it.file for it in surveyed if isinstance(it, Whole) and it.file.digest in lacking]
+        return self._evidence.sample(found, files, lacking)
+
+    def _without_copied_rows(self, segment: Record, found: Survey) -> Record:
+        """It has its files' samples."""
+        segment, copy = self._evidence.search(found, segment, self._known.expects)
+        if copy is not None:
+            other = self._ready_names.get(copy[1]) or self._known.names[copy[1]]
             raise Refusal(
                 f"has a new file, {copy[0].name}, with rows of {other}, as after a compaction. "
                 f"{SAY_WHAT_WAS_READ}. If files may repeat rows, and are never merged, pass files_expire=True"
             )
+        return segment
 
     def _group(self) -> Iterator[Whole]:
         """The next files, as far as each replica has them in one window.

@@ -117,14 +117,14 @@ def find(location: Any, are_plain: bool) -> Listing:
     ):
         raise BadFiles(table)
     folder = posixpath.commonpath([it.folder or "/" for it in found]).rstrip("/")
-    files = files if bucket else _without_aliases(folder, files)
+    files = files if bucket else without_aliases(folder, files)
     _core.Files.remember([bucket + folder + query] if bucket else [])
     named = {path[len(folder) + 1 :] for it in found if not it.listed for path in it.files}
     names, present = sorted(path[len(folder) + 1 :] for path in files), (bucket + it for it in listed)
     return Listing(reader, bucket + folder, names, named, frozenset(present))
 
 
-def _without_aliases(folder: str, files: set[str]) -> set[str]:
+def without_aliases(folder: str, files: set[str]) -> set[str]:
     """One path for each file that links give several: its own, or else that with the most partitions."""
     paths, real_folder = collections.defaultdict(list), os.path.realpath(folder or "/").rstrip("/")
     for path in sorted(files):

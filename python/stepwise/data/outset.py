@@ -15,8 +15,8 @@ from typing import TYPE_CHECKING, NamedTuple
 from stepwise import _core
 from stepwise.data import listing, passes, survey
 from stepwise.data.heritage import Heritage
-from stepwise.data.landings import Known, Terms, Whole, survey_each
-from stepwise.data.ledger import LOCATION, Ledger
+from stepwise.data.known import Known, Terms, Whole, survey_each
+from stepwise.data.ledger import LOCATION, Ledger, Status
 from stepwise.data.listing import BadFiles
 from stepwise.data.passes import FOLLOWED, SAY_WHAT_WAS_READ, Refusal
 from stepwise.data.samples import Sampler
@@ -82,6 +82,9 @@ class Outset(NamedTuple):
         if not (log.records[0].first if log.records else 0) <= position <= log.end():
             raise Refusal(f"is at batch {position}, which none of its files has. Restore a checkpoint")
         log = self._checked(log, position, is_alike=state.last == self.this)
+        folder = self.terms.place.folder
+        if next((it.folder for it in reversed(log.records) if it.folder), None) != folder:
+            log = log.with_tail(len(log.records), [Record(log.end(), folder=folder)])
         if self.already_read is not None:
             log = log.with_tail(len(log.records), self._vouched(log))
         return Standing(position, self.this, heritage.token or own.followed, log, own.state)
@@ -97,13 +100,15 @@ class Outset(NamedTuple):
         wanted = passes.Wanted(found, self.this, 0, int, *flags, Sampler(found, terms.columns))
         read = None if self.already_read is None else self._matches(names)
         at = None if read is None else [at for at, it in enumerate(whole) if it.file.name in read]
-        finished = passes.finished(wanted, None if is_followed else state, heritage, at)
+        finished, elsewhere = passes.finished(wanted, None if is_followed else state, heritage, at)
         if is_followed:
             return own
         meanings = {} if state.is_new() else Ledger.meanings_in(state.pages["files0"])
         meanings.pop(LOCATION, None)
         files = tuple(whole[at].file for at in finished)
-        return Log().with_tail(0, [Record(state.position, 0, files, (), tuple(meanings.items()))])
+        nightly = tuple((it.footer, it.contents, it.status == Status.FINISHED) for it in elsewhere)
+        record = Record(state.position, 0, files, (), tuple(meanings.items()), nightly=nightly)
+        return Log().with_tail(0, [record._replace(folder=terms.place.folder)])
 
     def _checked(self, log: Log, position: int, is_alike: bool) -> Log:
         """With the segments that have batches left held to their files as they are now."""

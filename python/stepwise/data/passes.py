@@ -241,7 +241,7 @@ class _Past:
             )
 
     def refuse_missing(self) -> None:
-        """For a dataset that is to be followed, and will remember only the files that are here."""
+        """For a dataset that is to be followed, and will seek only the rows of the files that are here."""
         missing = [self.known[index] for index in self._missing if self.known[index].folder]
         is_replaced = not {it.path for it in missing}.isdisjoint(it.path for it in self.entries)
         if is_replaced or (missing and not self._wanted.files_expire):
@@ -471,8 +471,11 @@ def has_finished(wanted: Wanted, state: State) -> bool:
 
 def finished(
     wanted: Wanted, state: State | None, heritage: Heritage, already_read: Collection[int] | None
-) -> list[int]:
-    """The files that a dataset is to pass over when it begins to follow them. The others must be new."""
+) -> tuple[list[int], list[Entry]]:
+    """The files that a dataset passes over when it begins to follow them, and the read ones that it lacks.
+
+    The others must be new.
+    """
     past, is_vouched = _Past(wanted, state), already_read is not None
     past.adopt(heritage.renamed)
     past.review_foreign(is_vouched)
@@ -488,7 +491,9 @@ def finished(
         past.refuse_missing()
         if past.new():
             past.refuse_copies()
-    return past.among(Status.FINISHED)
+    here = set(past.found)
+    elsewhere = [it for index, it in enumerate(past.known) if it.rows and index not in here]
+    return past.among(Status.FINISHED), elsewhere
 
 
 def next_new_pass(

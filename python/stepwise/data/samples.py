@@ -6,6 +6,7 @@ import contextlib
 import json
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
+from stepwise import _core
 from stepwise.data.columns import Column
 from stepwise.data.ledger import Sample, hash_of
 from stepwise.data.survey import Survey
@@ -20,10 +21,15 @@ _SAMPLED_BYTES = 256 << 20
 
 
 class Sampler:
-    """Reads a dataset's files for their samples. Columns are named by a hash of how they are read."""
+    """Reads a dataset's files for their samples. Columns are named by a hash of how they are read.
 
-    def __init__(self, survey: Survey, columns: Mapping[str, Column]) -> None:
-        self._survey = survey
+    The samples that are `kept` are sought too, and are numbered after all the others.
+    """
+
+    def __init__(
+        self, survey: Survey, columns: Mapping[str, Column], kept: _core.Samples | None = None
+    ) -> None:
+        self._survey, self._kept = survey, kept or _core.Samples()
         encoded = [kind._encode(name) for name, kind in columns.items()]
         self._columns = {hash_of(it): it for it in encoded}
         self._bytes = dict(zip(map(hash_of, encoded), survey.column_bytes, strict=False))
@@ -76,7 +82,7 @@ class Sampler:
     ) -> tuple[Sequence[int], Sequence[int] | None]:
         unsigned = [(it[0] % 2**64, [word % 2**64 for word in it[1:]]) for it in samples]
         with _as_a_step_would():
-            return self._survey.reader.find_copy(*self._request(columns, files), unsigned)
+            return self._survey.reader.find_copy(*self._request(columns, files), unsigned, self._kept)
 
     def _request(self, columns: Sequence[int], files: Sequence[int]) -> tuple[str, list[str], str]:
         names = [self._survey.files[at].name for at in files]

@@ -74,7 +74,7 @@ def take(location: Any, columns: Mapping[str, Column], is_by_time: bool, are_pla
     wanted = json.dumps([kind._encode(name) for name, kind in columns.items()])
     found = dict(zip(names, json.loads(reader.survey(folder, names, wanted)), strict=True))
     for name in (name for name, it in found.items() if it is None):
-        is_converted = f"{_ENDING.sub('', name, 1)}.parquet" in found
+        is_converted = as_converted(name) in found
         # A bucket's empty objects are not listed as files.
         is_empty = folder[:5] != "s3://" and not os.path.getsize(f"{folder}/{name}")
         if name in named or not (is_converted or is_empty or holds_no_rows(name)):
@@ -82,6 +82,11 @@ def take(location: Any, columns: Mapping[str, Column], is_by_time: bool, are_pla
     if not any(found.values()):
         raise BadFiles(f"{folder}: there are no Parquet files in it")
     return settle(place, {name: it for name, it in found.items() if it}, columns)._replace(present=present)
+
+
+def as_converted(name: str) -> str:
+    """The name that `stepwise convert` would give a file's rows beside it."""
+    return f"{_ENDING.sub('', name, 1)}.parquet"
 
 
 def holds_no_rows(name: str) -> bool:

@@ -12,7 +12,7 @@ import hashlib
 import itertools
 import json
 from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
@@ -41,6 +41,14 @@ class Record(NamedTuple):
     """Known files that are no longer there, and are not missed."""
     meanings: tuple[tuple[int, int], ...] = ()
     """Those that it adds to a ledger's."""
+    sampled: tuple[int, ...] = ()
+    """If any, the columns that all later samples are of. Earlier ones are void. It then has no batches."""
+    samples: tuple[tuple[int | None, str], ...] = ()
+    """Files' digests, each with its sample in Base64."""
+    folder: str = ""
+    """If any, the folder that is now followed, from which names are paths. It then has no batches."""
+    nightly: tuple[tuple[int, int, bool], ...] = ()
+    """A ledger's files that the folder lacked: each one's footer and contents, and if it was finished."""
 
     @property
     def end(self) -> int:
@@ -48,8 +56,12 @@ class Record(NamedTuple):
 
     @staticmethod
     def decode(line: bytes) -> Record:
-        first, batches, files, excused, meanings = json.loads(line)
-        return Record(first, batches, tuple(map(File._make, files)), tuple(excused), (*map(tuple, meanings),))
+        first, batches, files, *rest = json.loads(line)
+        return Record(first, batches, tuple(map(File._make, files)), *map(_frozen, rest))
+
+
+def _frozen(value: Any) -> Any:
+    return tuple(map(_frozen, value)) if isinstance(value, list) else value
 
 
 class Head(NamedTuple):

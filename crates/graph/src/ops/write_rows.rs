@@ -26,7 +26,7 @@ pub struct WriteRows {
 pub struct Target {
     /// An absolute path or an `s3://` URL, with no credentials.
     pub folder: String,
-    /// What the folder's marker must begin with.
+    /// A secret, whose SHA-256 the folder's marker must begin with.
     pub token: String,
     /// The columns' names.
     pub columns: Vec<String>,

@@ -1,0 +1,121 @@
+"""What the records of a followed dataset add up to, and the files that it judges by them."""
+
+from __future__ import annotations
+
+import json
+import posixpath
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+from stepwise.data import survey
+from stepwise.data.columns import Column
+from stepwise.data.evidence import Digest
+from stepwise.data.ledger import hash_of, kind_in
+from stepwise.data.listing import Place
+from stepwise.data.passes import with_meanings
+from stepwise.data.survey import File, Survey
+from stepwise.data.taken import Record
+
+
+class Terms(NamedTuple):
+    """A followed dataset as the program has made it."""
+
+    place: Place
+    columns: Mapping[str, Column]
+    batch_size: int
+    lanes: int
+    window: int
+    files_expire: bool
+    compare_data: bool
+    plain_files: bool
+    check: Callable[[Survey], None]
+    """Refuses meanings that other datasets, or the model's sources, have otherwise."""
+
+
+class Whole(NamedTuple):
+    file: File
+    """As a `Record` has it."""
+    surveyed: dict[str, Any]
+
+    @property
+    def is_small(self) -> bool:
+        """Whether its digest is of all its bytes."""
+        return self.surveyed["digest"] is not None
+
+
+def survey_each(
+    place: Place, names: Sequence[str], columns: Mapping[str, Column]
+) -> list[Whole | str | None]:
+    """For each file, its footer; or why it has none; or None if it is not Parquet."""
+    wanted = json.dumps([kind._encode(name) for name, kind in columns.items()])
+    found: list[Whole | str | None] = []
+    for landed in json.loads(place.reader.survey_each(place.folder, names, wanted)):
+        if landed == "other" or "unreadable" in landed:
+            found.append(None if landed == "other" else landed["unreadable"])
+            continue
+        surveyed, ends = landed["whole"]
+        file = File(**surveyed["file"], digest=None)
+        partitions = [it for it in f"{place.folder}/{file.name}".split("/")[:-1] if "=" in it]
+        found.append(Whole(file._replace(digest=hash_of([partitions, file.footer, ends])), surveyed))
+    return found
+
+
+class Known:
+    """What some records add up to."""
+
+    def __init__(self, records: Iterable[Record]) -> None:
+        self.files: dict[str, File] = {}
+        self.names: dict[int | None, str] = {}
+        """Where the file with each digest was last."""
+        self.stamps: dict[Digest, int] = {}
+        """And its stamp there."""
+        self.excused: set[str] = set()
+        self.nightly: dict[int, dict[int, bool]] = {}
+        """As in a `Record`."""
+        self._folder = ""
+        self.meanings: dict[int, int] = {}
+        for record in records:
+            self.add(record)
+
+    def add(self, record: Record) -> None:
+        if record.folder:
+            self._go_to(record.folder)
+        for footer, contents, is_finished in record.nightly:
+            self.nightly.setdefault(footer, {})[contents] = is_finished
+        self.excused.update(record.excused)
+        self.meanings.update(record.meanings)
+        for file in record.files:
+            self.files[file.name] = file
+            self.excused.discard(file.name)
+            if file.rows:
+                self.names[file.digest], self.stamps[file.digest] = file.name, file.stamp
+
+    def _go_to(self, folder: str) -> None:
+        """A file outside it has a name that begins with `..`."""
+        names = {it: posixpath.relpath(f"/{self._folder}/{it}", f"/{folder}") for it in self.files}
+        self.files = {names[name]: it._replace(name=names[name]) for name, it in self.files.items()}
+        self.names = {digest: names[it] for digest, it in self.names.items()}
+        self.excused, self._folder = {names.get(it, it) for it in self.excused}, folder
+
+    def is_expected(self, name: str) -> bool:
+        """Whether a file with rows should be there."""
+        return name in self.files and self.files[name].rows > 0 and name not in self.excused
+
+    def expects(self, digest: Digest) -> bool:
+        """Whether the file with this digest should be there."""
+        name = self.names.get(digest)
+        return name is not None and self.is_expected(name) and self.files[name].digest == digest
+
+    def segment(self, terms: Terms, first: int, group: Sequence[Whole]) -> tuple[Record, Survey]:
+        """The record of these files, if their columns suit. Raises `BadFiles` or `Refusal`."""
+        seen = {name for name, it in terms.columns.items() if self._has_meaning(name, it)}
+        found = survey.settle(terms.place, {it.file.name: it.surveyed for it in group}, terms.columns, seen)
+        terms.check(found)
+        meanings = (
+            with_meanings(self.meanings, found, True, group[0].file.name).items() - self.meanings.items()
+        )
+        batches = -(-sum(it.file.rows for it in group) // terms.batch_size)
+        return Record(first, batches, tuple(it.file for it in group), meanings=tuple(sorted(meanings))), found
+
+    def _has_meaning(self, name: str, column: Column) -> bool:
+        return kind_in(self.meanings, ((column.source or name).lower(), survey.role_of(column))) is not None
