@@ -14,6 +14,7 @@ __all__ = [
     "Files",
     "Graph",
     "Interpreter",
+    "Samples",
     "Shipment",
     "Step",
     "Stop",
