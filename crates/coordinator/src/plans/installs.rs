@@ -16,6 +16,7 @@ use super::compiled::Compiled;
 use super::footprint::Footprint;
 use super::installation::{Base, Installation};
 use super::layout::Layout;
+use super::memory_share::MemoryShare;
 use super::recasts::News;
 use super::redundancy::{Gaps, Redundancy};
 use super::refusal::Refusal;
@@ -170,7 +171,10 @@ impl PlanEntry {
             variables: layout.variables.clone(),
             used: layout.variables.iter().copied().collect(),
             writes: writes.into_iter().collect(),
-            most_in_flight: layout.plan.model.most_in_flight(),
+            memory: MemoryShare {
+                step: self.compiled.fingerprint,
+                one_in: layout.plan.model.most_in_flight(),
+            },
             looks_ahead: layout.plan.model.looks_ahead(),
             redundancy: Redundancy::of(&layout.plan),
             owners: owners(&layout.plan),
@@ -260,9 +264,9 @@ impl Plans {
         self.single.contains_key(&route.plan)
     }
 
-    /// How many steps of a plan there is memory for just now.
-    pub fn most_in_flight(&self, route: &Route) -> usize {
-        if self.runs_singly(route) { 1 } else { route.most_in_flight as usize }
+    /// The memory that a step of a plan needs just now.
+    pub fn memory_share(&self, route: &Route) -> MemoryShare {
+        if self.runs_singly(route) { MemoryShare { one_in: 1, ..route.memory } } else { route.memory }
     }
 
     pub(super) fn retire(&mut self, fingerprint: Fingerprint) {

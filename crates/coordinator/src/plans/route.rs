@@ -9,6 +9,7 @@ use stepwise_program::{MachineId, Place, TaskId};
 use stepwise_protocol::control::Command;
 use stepwise_protocol::{PlanId, ShardId, VariableId, WorkspaceId};
 
+use super::memory_share::MemoryShare;
 use super::redundancy::{Gaps, Redundancy};
 use crate::cluster::faults::{Fault, Suspect};
 use crate::context::Context;
@@ -27,8 +28,7 @@ pub struct Route {
     pub writes: Arc<[VariableId]>,
     /// The shards that it runs on, for the variables of which it leaves any out.
     pub subsets: Arc<BTreeMap<VariableId, ShardSubset>>,
-    /// How many of its steps there is memory for.
-    pub most_in_flight: u32,
+    pub memory: MemoryShare,
     /// Whether its steps use the ids of later ones.
     pub looks_ahead: bool,
     pub redundancy: Redundancy,

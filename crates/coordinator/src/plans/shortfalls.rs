@@ -87,7 +87,7 @@ impl Plans {
             entry.layout.iter_mut().for_each(|layout| layout.growth = 0);
             return false;
         }
-        let is_tight = entry.route().is_some_and(|route| route.most_in_flight <= TIGHT_IN_FLIGHT);
+        let is_tight = entry.route().is_some_and(|route| route.memory.one_in <= TIGHT_IN_FLIGHT);
         if !is_tight && !entry.compiled.has_fixed_sizes() {
             return false;
         }

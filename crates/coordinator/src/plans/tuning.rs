@@ -254,7 +254,7 @@ impl Plans {
         let (is_free, is_rested) = (can_trace && !self.is_reviewing, self.effort.is_rested(cx.now));
         let (step, entry) = ((self.id, fingerprint), self.entry(fingerprint));
         let route = entry.route().filter(|route| route.plan == plan)?;
-        let (most_in_flight, tuning) = (route.most_in_flight, &mut entry.tuning);
+        let (most_in_flight, tuning) = (route.memory.one_in, &mut entry.tuning);
         if tuning.pace.plan != Some(plan) {
             tuning.pace = if tuning.is_recast { tuning.pace.of_recast(plan) } else { Pace::of(plan) };
         }

@@ -229,7 +229,7 @@ impl Steps {
         }
         self.committed_at = cx.now;
         self.committed_steps += 1;
-        let writer = (!attempt.route.writes.is_empty()).then_some(attempt.route.plan);
+        let writer = (!attempt.route.writes.is_empty()).then_some(attempt.route.memory);
         self.order.note_recorded(cx.out.position(), ticket, writer);
         CommittedStep {
             key: attempt.key,

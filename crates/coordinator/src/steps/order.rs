@@ -25,11 +25,11 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::parcel::{Item, ParcelId};
 use stepwise_protocol::step::{Failure, Watermark};
 use stepwise_protocol::succession::Successions;
-use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, StepNumber, Ticket, VariableId, Version};
+use stepwise_protocol::{Epoch, ShardId, StepKey, StepNumber, Ticket, VariableId, Version};
 use stepwise_tensor::Tensor;
 
 use super::requests::{PendingRequest, RequestKind};
-use crate::plans::{Gaps, Route};
+use crate::plans::{Gaps, MemoryShare, Route};
 
 type Tentative = BTreeMap<VariableId, (Version, ShardVersions)>;
 
@@ -61,9 +61,9 @@ pub struct Order {
     /// The highest ticket of a write that has committed in this term.
     written: Ticket,
     /// The highest ticket whose commit is durable. For each commit since, its record's position, its ticket,
-    /// and its plan if it wrote anything.
+    /// and its memory if it wrote anything.
     durable: Ticket,
-    recorded: VecDeque<(u64, Ticket, Option<PlanId>)>,
+    recorded: VecDeque<(u64, Ticket, Option<MemoryShare>)>,
 }
 
 #[derive(Debug)]
@@ -161,11 +161,10 @@ impl Order {
         self.recorded.len()
     }
 
-    /// Whether fewer than `most` of a plan's steps hold memory. Shards keep what a step has replaced until its commit is durable.
-    pub fn has_fewer_than(&self, most: usize, plan: PlanId) -> bool {
-        let running = self.attempts().filter(|attempt| attempt.route.plan == plan);
-        let recorded = self.recorded.iter().filter(|(.., writer)| *writer == Some(plan));
-        self.running + self.undurable() < most || running.count() + recorded.count() < most
+    /// Whether there is memory for one more step. Shards keep what a step has replaced until its commit is durable.
+    pub fn has_memory_for(&self, share: MemoryShare) -> bool {
+        let running = self.attempts().map(|attempt| attempt.route.memory);
+        share.fits_beside(running.chain(self.recorded.iter().filter_map(|&(.., writer)| writer)))
     }
 
     /// Tickets ascend across epochs too, apart from those of aborted steps, so a variable's versions do.
@@ -290,7 +289,7 @@ impl Order {
     }
 
     /// Notes that this ticket's commit will be durable with the record at this position.
-    pub fn note_recorded(&mut self, position: u64, ticket: Ticket, writer: Option<PlanId>) {
+    pub fn note_recorded(&mut self, position: u64, ticket: Ticket, writer: Option<MemoryShare>) {
         self.recorded.push_back((position, ticket, writer));
         if writer.is_some() {
             self.written = self.written.max(ticket);

@@ -203,7 +203,7 @@ impl Steps {
         if !self.has_room(cx, id, route) || self.is_running(key) {
             return Err(Turn::Passed);
         }
-        if !self.order.has_fewer_than(plans.most_in_flight(route), route.plan) {
+        if !self.order.has_memory_for(plans.memory_share(route)) {
             return Err(Turn::Passed);
         }
         if !self.has_memory(cx, id, route, plans) || self.may_be_ruled_out(self.front_step(id)) {
