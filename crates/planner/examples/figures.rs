@@ -3,7 +3,7 @@
 //! Its arguments are the step's file, a setting from [`setting`], and the placers. With `EXPLAIN` set, it also prints all that
 //! `explain()` would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use stepwise_encoding::Encoding;
@@ -34,7 +34,7 @@ fn main() {
         let began = Instant::now();
         match stepwise_planner::plan(&request) {
             Ok((plan, _)) => {
-                println!("{name:8}{}", figures(&plan, began.elapsed().as_secs_f64()));
+                println!("{}  {name}", figures(&plan, began.elapsed().as_secs_f64()));
                 if std::env::var_os("EXPLAIN").is_some() {
                     println!(
                         "{}\n{}\n{}",
@@ -44,34 +44,34 @@ fn main() {
                     );
                 }
             }
-            Err(error) => println!("{name:8}{error}"),
+            Err(error) => println!("{error}  {name}"),
         }
     }
 }
 
+/// `cost`, or the settings of an exchange with commas between, such as `nested,backups,idle,owners=16,machines=100`. That takes all
+/// machines unless it has `free`.
 fn placer(name: &str) -> Placer {
-    let flat = |cover, owners_on| {
-        let (form, machines) = (Some(ExchangeForm::Flat), Some(Exchange::ALL_MACHINES));
-        Placer::Exchange(Exchange {
-            form,
-            machines,
-            cover: Some(cover),
-            owners_on: Some(owners_on),
-            owners: None,
-        })
-    };
-    match name {
-        "cost" => Placer::Cost,
-        "wide" => Placer::Wide,
-        "direct" => Placer::CostWith(ExchangeForm::Direct),
-        "striped" => Placer::CostWith(ExchangeForm::Striped),
-        "flat" => Placer::CostWith(ExchangeForm::Flat),
-        "nested" => Placer::CostWith(ExchangeForm::Nested),
-        "pairs" => flat(Cover::Pairs, OwnersOn::Replicas),
-        "backups" => flat(Cover::Backups, OwnersOn::Replicas),
-        "apart" => flat(Cover::Backups, OwnersOn::Idle),
-        _ => panic!("there is no placer {name}"),
+    let mut exchange = Exchange { machines: Some(Exchange::ALL_MACHINES), ..Exchange::default() };
+    for word in name.split(',') {
+        match word.split_once('=').unwrap_or((word, "")) {
+            ("cost", _) => return Placer::Cost,
+            ("wide", _) => return Placer::Wide,
+            ("direct", _) => exchange.form = Some(ExchangeForm::Direct),
+            ("striped", _) => exchange.form = Some(ExchangeForm::Striped),
+            ("flat", _) => exchange.form = Some(ExchangeForm::Flat),
+            ("nested", _) => exchange.form = Some(ExchangeForm::Nested),
+            ("none", _) => exchange.cover = Some(Cover::None),
+            ("pairs", _) => exchange.cover = Some(Cover::Pairs),
+            ("backups", _) => exchange.cover = Some(Cover::Backups),
+            ("idle", _) => exchange.owners_on = Some(OwnersOn::Idle),
+            ("free", _) => exchange.machines = None,
+            ("owners", count) => exchange.owners = count.parse().ok(),
+            ("machines", count) => exchange.machines = count.parse().ok(),
+            _ => panic!("there is no setting {word}"),
+        }
     }
+    Placer::Exchange(exchange)
 }
 
 fn setting(name: &str) -> (Cluster, Costs) {
@@ -97,8 +97,15 @@ fn setting(name: &str) -> (Cluster, Costs) {
         "60-crowded" => (cluster(&[(10, 8, 0), (50, 0, 8)]), crowded(hosts(4, 250e6))),
         "60-gigabit" => (cluster(&[(10, 4, 0), (50, 0, 8)]), hosts(4, 125e6)),
         "250" => (cluster(&[(50, 16, 0), (200, 0, 16)]), crowded(hosts(2, 250e6))),
+        "1000" => (cluster(&[(200, 4, 0), (800, 0, 5)]), crowded(hosts(2, 250e6))),
         "800" => (cluster(&[(160, 5, 0), (640, 0, 5)]), hosts(2, 250e6)),
-        _ => panic!("there is no setting {name}"),
+        // Such as `50x16+200x16`: parameter and compute machines, each times its tasks.
+        _ => match Vec::from_iter(name.split(['x', '+']).map(|it| it.parse().unwrap()))[..] {
+            [holders, parameter, others, compute] => {
+                (cluster(&[(holders, parameter, 0), (others, 0, compute)]), crowded(hosts(2, 250e6)))
+            }
+            _ => panic!("there is no setting {name}"),
+        },
     }
 }
 
@@ -147,17 +154,28 @@ fn figures(plan: &Plan, planning_seconds: f64) -> String {
         }
         part.sent_bytes.iter().for_each(|(&to, &sent)| add(&mut bytes, from, to, sent));
     }
+    let holders = BTreeSet::from_iter(plan.precedent.homes.iter().flatten().map(|task| task.machine));
+    let of_holders = frames.iter().filter(|((machine, _), _)| holders.contains(machine));
+    let holders_frames = of_holders.map(|(_, &frames)| frames).max().unwrap_or(0);
+    let links = plan.machines.values().map(|part| part.peers.len());
+    let (links, most_links) = (links.clone().sum::<usize>() / 2, links.max().unwrap_or(0));
+    let excused = &plan.machines[&plan.root].repeats.excused;
+    let uncovered = plan.machines.keys().filter(|it| !excused.contains(it) && !holders.contains(it)).count();
+    let installed = plan.machines.values().map(|part| Encoding::Compact.to_vec(&**part).len()).sum::<usize>();
     let [(frames, most_frames), (bytes, most_bytes)] =
         [frames, bytes].map(|it| (it.values().sum::<u64>() / 2, it.into_values().max().unwrap_or(0)));
     let forms = ["striped", "flat", "nested"].into_iter();
     let form = forms.into_iter().find(|it| plan.description.contains(&format!("{it} exchange")));
     format!(
-        "{:8}{:9}{transfers:10}{frames:7}{most_frames:8}{:9.1}{:9.2}{messages:9}{instructions:13}{planning_seconds:7.2}{:10.2}",
+        "{:8}{:9}{uncovered:10}{transfers:10}{frames:7}{most_frames:8}{holders_frames:7}{:9.1}{:8.2}{links:7}{most_links:8}{messages:9}\
+         {instructions:13}{:6.1}{planning_seconds:7.2}{:9.2}{:9.2}",
         form.unwrap_or("direct"),
         plan.machines.len(),
         bytes as f64 / 1e6,
         most_bytes as f64 / 1e6,
+        installed as f64 / 1e6,
         plan.forecast.seconds * 1e3,
+        plan.forecast.lateness * 1e3,
     )
 }
 
