@@ -26,7 +26,7 @@ impl Report<'_> {
         let tasks = places.iter().filter(|place| matches!(place, Place::Task(_))).count();
         let machines: BTreeSet<_> = places.iter().map(|place| place.machine()).collect();
         let mut lines = vec![format!(
-            "{} operations as written, {operations} as placed, on {tasks} tasks and {} machines (placer: {placer:?}).",
+            "{} operations as written, {operations} as placed, on {tasks} tasks and {} machines (placer: {placer}).",
             self.flow.graph.nodes().len(),
             machines.len(),
         )];

@@ -1,5 +1,7 @@
 //! What a client may ask of the planner. None of it changes a bit of any result.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 /// How operations are assigned to tasks.
@@ -33,6 +35,30 @@ impl Placer {
             Self::CostWith(form) => Some(Exchange { form: Some(form), cover: Some(Cover::None), ..wide }),
             Self::Exchange(exchange) => Some(exchange),
             Self::Greedy | Self::RoundRobin | Self::Random(_) => None,
+        }
+    }
+}
+
+/// As a program in Python names it.
+impl fmt::Display for Placer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let word = |value: &dyn fmt::Debug| format!("{value:?}").to_lowercase();
+        match *self {
+            Self::RoundRobin => f.write_str("round_robin"),
+            Self::Cost | Self::Greedy | Self::Wide | Self::Random(_) => f.write_str(&word(self)),
+            Self::CostWith(form) => f.write_str(&word(&form)),
+            Self::Exchange(Exchange { form, owners, owners_on, machines, cover }) => {
+                let machines =
+                    machines.map(|it| if it == Exchange::ALL_MACHINES { "'all'".into() } else { word(&it) });
+                let settings = [
+                    form.map(|it| format!("form='{}'", word(&it))),
+                    owners.map(|it| format!("owners={it}")),
+                    owners_on.map(|it| format!("owners_on='{}'", word(&it))),
+                    machines.map(|it| format!("machines={it}")),
+                    cover.map(|it| format!("cover='{}'", word(&it))),
+                ];
+                write!(f, "Exchange({})", Vec::from_iter(settings.into_iter().flatten()).join(", "))
+            }
         }
     }
 }
