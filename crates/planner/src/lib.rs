@@ -142,7 +142,7 @@ fn follow(request: &Request, precedent: &Precedent, replicas: Replicas) -> Optio
     let flow = flow::Flow::new(request.step, request.costs);
     let placement = place::repair(&flow, &cluster, request.homes, (precedent, replicas))?;
     Drafter::new(request, &flow, &cluster, &links)
-        .repairing(replicas == Replicas::Stay)
+        .repairing((replicas == Replicas::Stay).then_some(precedent))
         .plan(placement, Some(precedent))
         .ok()
 }

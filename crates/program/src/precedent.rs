@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
 
-use crate::{Cover, ExchangeForm, Homes, OwnersOn, TaskId};
+use crate::{Backup, Cover, ExchangeForm, Homes, OwnersOn, TaskId};
 
 /// The decisions behind a plan. It is far smaller than the plan, and only advice: any precedent gives a correct plan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,9 @@ pub struct Precedent {
     pub choices: Choices,
     /// The forecast for a step.
     pub seconds: f64,
+    /// The host that repeated each part.
+    #[serde(default)]
+    pub backups: Vec<Backup>,
 }
 
 /// The choices, other than placement, that are made by comparing forecasts.

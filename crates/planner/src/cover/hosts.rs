@@ -1,4 +1,4 @@
-//! Chooses the machine that repeats each part. The least steady parts choose first, and each machine takes one guest.
+//! Chooses the machine that repeats each part. The least steady parts choose first, among their siblings, and each machine takes one guest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,6 +6,7 @@ use stepwise_graph::TaskKind;
 use stepwise_program::{Backup, Cover, MachineId, Place, TaskId};
 
 use super::parts::{Part, Parts};
+use super::peers::Peers;
 use crate::flow::Flow;
 use crate::memory::MemoryFit;
 use crate::partition::MOST_FAN_OUT;
@@ -13,10 +14,11 @@ use crate::pins::Pins;
 use crate::place::Placement;
 use crate::{Cluster, Task};
 
-/// The backups, in order of part. Their memory costs the plan none of the steps that a client keeps in flight.
+/// The backups, in order of part. Their memory costs the plan none of the steps that a client keeps in flight. Those that are to be `kept`
+/// stay if they can, since a new host needs new links and has to read its guest's rows.
 pub(crate) fn choose_hosts(
     (cover, most_machines): (Cover, usize),
-    Parts(parts): &Parts,
+    (Parts(parts), peers, kept): (&Parts, &Peers, &[Backup]),
     (flow, cluster, placement): (&Flow, &Cluster, &Placement),
     pins: &Pins,
     fit: &MemoryFit,
@@ -51,11 +53,19 @@ pub(crate) fn choose_hosts(
     };
     let mut backups = Vec::new();
     // Launches pass only through the machines that a commit waits for.
-    for &part in free.iter().rev().take(bound.len() * MOST_FAN_OUT / 2) {
-        if let Some(at) = hosts.iter().position(|&host| host != part && chooser.suits(host, part)) {
-            let host = hosts.remove(at);
-            backups.push(Backup { part, host, is_always_awake });
-        }
+    let mut uncovered = Vec::from_iter(free.into_iter().rev().take(bound.len() * MOST_FAN_OUT / 2));
+    let mut seat = |part, candidates: Vec<MachineId>, hosts: &mut Vec<MachineId>| {
+        let host = candidates.into_iter().find(|&host| chooser.suits(host, part));
+        hosts.retain(|&other| Some(other) != host);
+        backups.extend(host.map(|host| Backup { part, host, is_always_awake }));
+        host.is_some()
+    };
+    uncovered.retain(|&part| {
+        let former = kept.iter().filter(|it| it.part == part && hosts.contains(&it.host));
+        !seat(part, former.map(|it| it.host).collect(), &mut hosts)
+    });
+    for part in uncovered {
+        seat(part, peers.nearest_first(part, &hosts), &mut hosts);
     }
     backups.sort_by_key(|backup| backup.part);
     backups

@@ -5,9 +5,11 @@
 
 mod hosts;
 mod parts;
+mod peers;
 
 pub(crate) use hosts::{choose_hosts, count_guests};
 pub(crate) use parts::{find_parts, tie_loose_ends};
+pub(crate) use peers::Peers;
 use stepwise_program::Backup;
 
 /// A line for a plan's description, or nothing if it has no backups.

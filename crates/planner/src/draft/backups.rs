@@ -1,7 +1,6 @@
 //! Gives a draft the backups that are asked for, or else those that should pay.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 
 use stepwise_graph::GraphError;
 use stepwise_program::{Choices, Cover, OwnersOn};
@@ -9,9 +8,8 @@ use stepwise_program::{Choices, Cover, OwnersOn};
 use super::{Draft, Drafter, Placed};
 use crate::cover;
 
-/// Backups are chosen unasked only for replicas on so many machines. A part is seen to be late only beside others like it, and beyond
-/// this there are relays, whose hosts would need twice the links.
-const MACHINES_WITH_BACKUPS: RangeInclusive<usize> = 4..=128;
+/// Backups are chosen unasked only for replicas on at least so many machines. A part is seen to be late only beside others like it.
+const FEWEST_MACHINES: usize = 4;
 
 impl Drafter<'_> {
     /// The draft has none yet, whatever its choices say.
@@ -19,9 +17,9 @@ impl Drafter<'_> {
         let (asked, placement) = (self.request.placer.exchange(), &placed.placement);
         // Owners are given machines of their own so that every replica has a backup.
         let is_apart = draft.choices.owners_on == OwnersOn::Idle && draft.choices.cover == Cover::Backups;
-        let is_open = !self.is_repair && !is_apart && asked.is_some_and(|it| it.cover.is_none());
+        let is_open = self.repaired.is_none() && !is_apart && asked.is_some_and(|it| it.cover.is_none());
         let is_suited = placement.distinct_spreads().any(|spread| {
-            MACHINES_WITH_BACKUPS.contains(&BTreeSet::from_iter(spread.iter().map(|task| task.machine)).len())
+            BTreeSet::from_iter(spread.iter().map(|task| task.machine)).len() >= FEWEST_MACHINES
         });
         let cover = match is_open {
             true if is_suited => Cover::Backups,
@@ -41,7 +39,15 @@ impl Drafter<'_> {
             cover::find_parts(&draft.net, placement.root, is_asked_for),
             (self.flow, self.cluster, placement),
         );
-        let backups = cover::choose_hosts((cover, most_machines), &parts, setting, &self.pins, &draft.fit);
+        let (peers, kept) =
+            (cover::Peers::of(&draft.messages), self.repaired.map_or(&[][..], |it| &it.backups));
+        let backups = cover::choose_hosts(
+            (cover, most_machines),
+            (&parts, &peers, kept),
+            setting,
+            &self.pins,
+            &draft.fit,
+        );
         // Backups take links and memory, so a guess at stalls that nobody has seen is not enough.
         let costs = self.request.costs;
         let has_stalls = backups.iter().any(|backup| costs.measure(backup.part).lateness > 0.0);

@@ -29,8 +29,8 @@ pub(crate) struct Drafter<'a> {
     links: &'a Links,
     pins: Pins<'a>,
     threads: Threads,
-    /// Whether it has no time for forecasts.
-    is_repair: bool,
+    /// That of the plan which it repairs. It then has no time for forecasts.
+    repaired: Option<&'a Precedent>,
 }
 
 /// A placement with all that follows from it, whatever the form of its exchange.
@@ -78,13 +78,13 @@ impl<'a> Drafter<'a> {
             links,
             pins: Pins::new(request.step),
             threads: Threads::for_size(request.step.expanded_size()),
-            is_repair: false,
+            repaired: None,
         }
     }
 
-    /// The same, but it keeps all of a precedent's choices if this is a repair.
-    pub fn repairing(self, is_repair: bool) -> Self {
-        Self { is_repair, ..self }
+    /// The same, but it keeps all of this precedent's choices.
+    pub fn repairing(self, repaired: Option<&'a Precedent>) -> Self {
+        Self { repaired, ..self }
     }
 
     /// A placement's plan, with the form of exchange that suits it best or else with that of the precedent.
@@ -136,7 +136,7 @@ impl<'a> Drafter<'a> {
             description: report.describe_plan(placer, operations, model.places())
                 + &ownable.describe(flow, *choices)
                 + &cover::describe(backups),
-            precedent: placement.precedent(*choices, forecast.seconds).into(),
+            precedent: placement.precedent(*choices, backups, forecast.seconds).into(),
             forecast,
             model: model.into(),
             searched_tasks: (!costs.is_hasty)

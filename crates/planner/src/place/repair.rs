@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::NodeId;
 
-use stepwise_program::{Choices, Homes, TaskId};
+use stepwise_program::{Backup, Choices, Homes, TaskId};
 
 use super::constraints::Constraints;
 use super::roster::FOR_AN_INCUMBENT;
@@ -120,7 +120,7 @@ fn substitutes(
 
 impl Placement {
     /// What a later repair needs of a plan that has this placement, and should take these `seconds` a step.
-    pub fn precedent(&self, choices: Choices, seconds: f64) -> Precedent {
+    pub fn precedent(&self, choices: Choices, backups: &[Backup], seconds: f64) -> Precedent {
         let mut spreads: Vec<(NodeId, &Arc<[TaskId]>)> = Vec::new();
         for (id, spread) in (0..).map(NodeId).zip(&self.spreads) {
             let is_new = |spread: &&_| !spreads.iter().any(|(_, other)| Arc::ptr_eq(spread, other));
@@ -131,6 +131,7 @@ impl Placement {
             spreads: spreads.into_iter().map(|(id, spread)| (id, spread.to_vec())).collect(),
             tasks: self.tasks.clone(),
             choices,
+            backups: backups.to_vec(),
             seconds,
         }
     }
