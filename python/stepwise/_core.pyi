@@ -16,6 +16,7 @@ __all__ = [
     "Interpreter",
     "Samples",
     "Shipment",
+    "Shipped",
     "Step",
     "Stop",
     "UploadLink",
@@ -245,6 +246,7 @@ def export_checkpoint(
     selection: tuple[list[str], bool],
     dtype: str,
     file_bytes: int | None,
+    shipped: Shipped | None,
     show: Callable[[int, int], None],
 ) -> None: ...
 def apply_delta(base: str, delta: str, show: Callable[[int, int], None]) -> bool: ...
@@ -254,6 +256,10 @@ class DirectFile:
     def __new__(cls, path: str, length: int) -> DirectFile: ...
     def write_at(self, bytes: np.ndarray, offset: int) -> None: ...
     def finish(self) -> None: ...
+
+@final
+class Shipped:
+    def __new__(cls) -> Shipped: ...
 
 @final
 class Shipment:

@@ -24,7 +24,7 @@ from stepwise._session.progress import files_bar
 from stepwise._session.records import Checkpoint
 from stepwise.errors import InvalidRequest
 
-__all__ = ["Export", "ListedRows", "Rows", "apply", "check", "describe", "export", "load", "read"]
+__all__ = ["Export", "ListedRows", "Rows", "Series", "apply", "check", "describe", "export", "load", "read"]
 
 Location = str | os.PathLike[str]
 FILES_AT_ONCE = 8
@@ -92,6 +92,16 @@ class ListedRows:
         return found[(slice(None),) * ids.ndim + tuple(columns)]
 
 
+class Series:
+    """Remembers 8 bytes of each row that was last exported with it, up to 1 GiB. It changes no export."""
+
+    def __init__(self) -> None:
+        self._shipped = _core.Shipped()
+
+    def __repr__(self) -> str:
+        return "Series()"
+
+
 def export(
     store: Location,
     workspace: str,
@@ -103,6 +113,7 @@ def export(
     weights_only: bool = False,
     dtype: Any = "float32",
     file_bytes: int | None = None,
+    series: Series | None = None,
     progress: bool | None = None,
 ) -> Export:
     """Writes a checkpoint as safetensors files and an index, as `stepwise export` does.
@@ -119,6 +130,7 @@ def export(
         weights_only: Whether to leave out optimizer state, random counters and datasets' positions.
         dtype: What float32 variables become: "float32", "bfloat16" or "float16".
         file_bytes: About the most that one file takes. By default it is 64 MiB.
+        series: One that the last export was given too. A delta from that then reads only the newer saves.
         progress: Whether to show a progress bar. By default it shows on a terminal.
     """
     patterns = [] if variables is None else [variables] if isinstance(variables, str) else list(variables)
@@ -131,6 +143,7 @@ def export(
             ([getattr(it, "name", it) for it in patterns], weights_only),
             getattr(dtype, "__name__", str(dtype)).removeprefix("torch."),
             file_bytes,
+            None if series is None else series._shipped,
             show,
         )
     return describe(destination)

@@ -468,3 +468,44 @@ def test_a_store_and_its_exports_may_be_in_buckets(server, tmp_path):
     )
     with pytest.raises(sw.InvalidRequest, match="must be in a folder"):
         sw.serving.apply(server.url("whole"), server.url("delta"))
+
+
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+def test_a_series_changes_no_delta_whatever_it_was_last_given(week, export, tmp_path, dtype):
+    series, random, last = sw.serving.Series(), np.random.default_rng(0), "first"
+    export("whole", last, dtype=dtype, series=series)
+    for at, (night, other) in enumerate(random.choice(list(week[1]), (40, 2))):
+        how = {"since": other if at % 7 == 6 else last, "dtype": "float16" if at % 11 == 10 else dtype}
+        if at % 5 == 4:
+            (tmp_path / "taken").mkdir(exist_ok=True)
+            (tmp_path / "taken" / "other").touch()
+            with pytest.raises(sw.InvalidRequest):
+                export("taken", other, series=series, **how)
+        assert files(export(f"a{at}", night, series=series, **how)) == files(export(f"b{at}", night, **how))
+        last = night
+
+
+@pytest.mark.parametrize("begins_whole", [True, False])
+def test_a_delta_of_a_series_reads_only_the_newer_saves(tmp_path, begins_whole):
+    def bytes_read():
+        return int(Path("/proc/self/io").read_text().split()[1])
+
+    def parts():
+        return set(Path(cluster.store).glob("**/parts/**/*.safetensors"))
+
+    series, random = sw.serving.Series(), np.random.default_rng(0)
+    with sw.local(2, 1) as cluster, cluster.session("prod") as session:
+        table = sw.Graph().variable("items", (1 << 17, 32), "float32", sw.init.normal(seed=1), shards=2)
+        session.write(table, 1, rows=[0])
+        session.save(full=True, keep="0")
+        sw.serving.export(cluster.store, "prod", tmp_path / "0", "0", series=series if begins_whole else None)
+        for at in range(1, 25):
+            older = parts()
+            session.write(table, at + 1, rows=random.choice(1 << 17, 8000, replace=False))
+            session.save(keep=str(at))
+            saved, before = sum(map(os.path.getsize, parts() - older)), bytes_read()
+            delta = tmp_path / str(at)
+            sw.serving.export(cluster.store, "prod", delta, str(at), since=str(at - 1), series=series)
+            assert bytes_read() - before < saved + (256 << 10) or (at == 1 and not begins_whole)
+            assert sw.serving.describe(delta).rows == 8000 and sw.serving.apply(tmp_path / "0", delta)
+        assert (sw.serving.load(tmp_path / "0")["items"] == session.read(table)).all()

@@ -1,7 +1,7 @@
 //! Exports for serving. Every wait releases the GIL and can be interrupted.
 
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
@@ -59,6 +59,7 @@ fn export_checkpoint(
     selection: (Vec<String>, bool),
     dtype: &str,
     file_bytes: Option<usize>,
+    shipped: Option<&Shipped>,
     show: &Bound<'_, PyAny>,
 ) -> PyResult<()> {
     let ((store, workspace, destination), (checkpoint, since), (patterns, weights_only)) =
@@ -67,7 +68,23 @@ fn export_checkpoint(
     let file_bytes = file_bytes.unwrap_or(stepwise_serving::FILE_BYTES);
     let selection = Selection { patterns, weights_only };
     let order = Order { store, workspace, destination, checkpoint, since, selection, precision, file_bytes };
-    watch(show, |progress| stepwise_serving::export(&order, progress)).map(drop)
+    let export = |progress: &Progress| {
+        let mut shipped = shipped.map(|it| it.0.lock().expect("an export does not panic"));
+        stepwise_serving::export(&order, shipped.as_deref_mut(), progress)
+    };
+    watch(show, export).map(drop)
+}
+
+/// See [`stepwise_serving::Shipped`].
+#[pyclass(frozen, module = "stepwise._core")]
+struct Shipped(Mutex<stepwise_serving::Shipped>);
+
+#[pymethods]
+impl Shipped {
+    #[new]
+    fn new() -> Self {
+        Self(Mutex::default())
+    }
 }
 
 #[pyfunction]
@@ -134,5 +151,6 @@ pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(export_checkpoint, module)?)?;
     module.add_function(wrap_pyfunction!(apply_delta, module)?)?;
     module.add_class::<DirectFile>()?;
+    module.add_class::<Shipped>()?;
     module.add_class::<Shipment>()
 }

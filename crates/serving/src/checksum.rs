@@ -13,14 +13,25 @@ pub(crate) struct Checksum(u64);
 impl Checksum {
     /// Of consecutive rows of `width` bytes.
     pub fn of(first_id: usize, width: usize, rows: &[u8]) -> Self {
-        let mut sum = Self::default();
-        (first_id..).zip(rows.chunks_exact(width.max(1))).for_each(|(id, row)| sum.add(id, row));
-        sum
+        Self::terms(first_id, width, rows).fold(Self::default(), Self::plus)
+    }
+
+    /// That of each of them alone.
+    pub fn terms(first_id: usize, width: usize, rows: &[u8]) -> impl Iterator<Item = Self> {
+        (first_id..).zip(rows.chunks_exact(width.max(1))).map(|(id, row)| Self::term(id, row))
+    }
+
+    pub fn term(id: usize, row: &[u8]) -> Self {
+        let pair = u128::from(XxHash3_64::oneshot(row)) << 64 | id as u128;
+        Self(XxHash3_64::oneshot(&pair.to_le_bytes()))
     }
 
     pub fn add(&mut self, id: usize, row: &[u8]) {
-        let pair = u128::from(XxHash3_64::oneshot(row)) << 64 | id as u128;
-        self.0 = self.0.wrapping_add(XxHash3_64::oneshot(&pair.to_le_bytes()));
+        *self = self.plus(Self::term(id, row));
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self(self.0.wrapping_add(other.0))
     }
 
     /// What it becomes once the rows that have the checksum `old` give way to those that have `new`.

@@ -15,7 +15,8 @@ use crate::index::{
     self, Delta, ENDING, Export, Exported, File, Index, List, Patch, Replacement, Summary, Type, hash,
 };
 use crate::lists::{self, Listed};
-use crate::rows::{Parts, Reader, Stack, Use};
+use crate::rows::{Early, Parts, Reader, Stack, Use};
+use crate::shipped::{Renewal, Shipped};
 use crate::work::{Progress, runtime};
 use crate::{Error, Precision, Result, retired};
 
@@ -69,10 +70,11 @@ struct Writer<'a> {
     precision: Precision,
     progress: &'a Progress,
     file_bytes: usize,
+    shipped: Option<&'a Shipped>,
 }
 
 /// Writes an export or a delta. To repeat one that has been written does nothing.
-pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
+pub fn export(order: &Order, mut shipped: Option<&mut Shipped>, progress: &Progress) -> Result<Summary> {
     let (runtime, store) = (runtime()?, Store::open(&order.store)?);
     if !order.store.contains("://") && !Path::new(&order.store).is_dir() {
         return Err(Error::Refused(format!("there is no store at {}", order.store)));
@@ -91,6 +93,7 @@ pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
     if let Some(written) = destination.begin()? {
         return Ok(written.summary());
     }
+    shipped.iter_mut().for_each(|it| it.begin(&old.as_ref().unwrap_or(&new).export));
     let reader = Reader::new(&store, &runtime);
     let writer = Writer {
         reader,
@@ -98,15 +101,22 @@ pub fn export(order: &Order, progress: &Progress) -> Result<Summary> {
         precision: order.precision,
         progress,
         file_bytes: order.file_bytes,
+        shipped: shipped.as_deref(),
     };
+    let mut renewals = Vec::new();
     let index = match &old {
-        Some(old) => writer.write_delta(old, &new),
+        Some(old) => writer.write_delta(old, &new, &mut renewals),
         None => writer.write_whole(&new),
     };
     let checkpoints = [new.state].into_iter().chain(old.as_ref().map(|old| old.state));
     let index =
         index.map_err(|error| retired::explain(error, (&store, &runtime), &order.workspace, checkpoints));
-    Ok(destination.finish(index)?.summary())
+    let is_own = index.is_ok();
+    let summary = destination.finish(index)?.summary();
+    if let Some(shipped) = shipped.filter(|_| is_own) {
+        shipped.advance(&new.export, renewals);
+    }
+    Ok(summary)
 }
 
 impl<'a> Side<'a> {
@@ -170,6 +180,11 @@ fn saved<'a>(state: &'a SavedState, name: &str) -> &'a SavedVariable {
     state.variable(name).expect("it was selected from this checkpoint")
 }
 
+/// Those of a stack whose exported rows are these bytes.
+fn terms_of(stack: &Stack, bytes: &[u8]) -> Vec<Checksum> {
+    Checksum::terms(stack.rows.start, bytes.len() / stack.rows.len().max(1), bytes).collect()
+}
+
 impl Writer<'_> {
     fn write_whole(&self, side @ Side { state, export }: &Side) -> Result<Index> {
         let mut parts = Parts::default();
@@ -186,7 +201,13 @@ impl Writer<'_> {
                 header.len() + stacks.iter().map(|it| it.rows.len() * it.row_bytes()).sum::<usize>(),
             );
             bytes.extend(header);
-            stacks.into_iter().try_for_each(|stack| self.append_rows(&stack, &mut bytes))?;
+            for (slice, stack) in file.slices.iter().zip(stacks) {
+                let start = bytes.len();
+                self.append_rows(&stack, &mut bytes)?;
+                if let Some(terms) = self.shipped.and_then(|it| it.terms(slice)) {
+                    terms.get_or_init(|| terms_of(&stack, &bytes[start..]));
+                }
+            }
             let checksums = export.checksums_in(file, &bytes);
             Ok((File { name: self.destination.write(&file.name, bytes)?, ..file.clone() }, checksums))
         };
@@ -195,13 +216,24 @@ impl Writer<'_> {
         Ok(Index::of_export(Export { files, lists, ..export.clone() }, checksums))
     }
 
-    fn write_delta<'s>(&self, old: &Side<'s>, new: &Side<'s>) -> Result<Index> {
+    fn write_delta<'s>(&self, old: &Side<'s>, new: &Side<'s>, renewals: &mut Vec<Renewal>) -> Result<Index> {
         let mut parts = Parts::default();
         let jobs =
-            new.export.files.iter().map(|file| new.compare(old, file, &mut parts)).enumerate().collect();
+            Vec::from_iter(new.export.files.iter().map(|it| new.compare(old, it, &mut parts)).enumerate());
         drop(parts);
-        let write = |(target, comparisons)| self.write_patch(&old.export, &new.export, target, comparisons);
-        let files = self.progress.run(jobs, write)?.into_iter().flatten().collect();
+        let early =
+            Early::of(jobs.iter().flat_map(|it| &it.1).filter_map(|it| Some((it.old.as_ref()?, &it.new))));
+        let write = |(target, comparisons)| {
+            let mut renewals = Vec::new();
+            Ok((self.write_patch(&old.export, &new.export, target, comparisons, &mut renewals)?, renewals))
+        };
+        let written = std::thread::scope(|scope| {
+            scope.spawn(|| self.reader.read_early(early));
+            self.progress.run(jobs, write)
+        });
+        let (files, renewed): (Vec<_>, Vec<_>) = written?.into_iter().unzip();
+        renewals.extend(renewed.into_iter().flatten());
+        let files = files.into_iter().flatten().collect();
         let dropped = old.export.variables.keys().filter(|name| !new.export.variables.contains_key(*name));
         let (lists, changes) = self.write_lists(Some(old), new)?;
         let delta =
@@ -257,22 +289,28 @@ impl Writer<'_> {
         new: &Export,
         target: usize,
         comparisons: Vec<Comparison>,
+        renewals: &mut Vec<Renewal>,
     ) -> Result<Option<Patch>> {
         let (mut id_tensors, mut row_tensors, mut all_ids, mut all_rows) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let (mut count, mut replacements) = (0, BTreeMap::new());
-        for comparison in comparisons {
+        for (slice, comparison) in new.files[target].slices.iter().zip(comparisons) {
             let (name, mut rows) = (&comparison.new.variable.name, comparison.new.rows.len());
             if let Some(before) = &comparison.old {
-                let (ids, replacement) = self.append_changes(before, &comparison, &mut all_rows)?;
-                if ids.is_empty() {
+                let (changed, replacement) =
+                    self.append_changes(slice, before, &comparison, &mut all_rows)?;
+                if changed.is_empty() {
                     continue;
                 }
-                rows = ids.len();
+                rows = changed.len();
                 replacements.insert(name.clone(), replacement);
                 id_tensors.push((format!("{name}.ids"), Type::Int64, vec![rows]));
-                all_ids.extend(ids.into_iter().flat_map(i64::to_le_bytes));
+                all_ids.extend(changed.iter().flat_map(|(id, _)| id.to_le_bytes()));
+                if self.shipped.is_some_and(|it| it.terms(slice).is_some()) {
+                    renewals.push((slice.clone(), Some(changed)));
+                }
             } else {
+                renewals.push((slice.clone(), None));
                 let (start, width) = (all_rows.len(), new.variables[name].row_bytes());
                 self.append_rows(&comparison.new, &mut all_rows)?;
                 let checksum = Checksum::of(comparison.new.rows.start, width, &all_rows[start..]);
@@ -297,34 +335,55 @@ impl Writer<'_> {
         Ok(Some(Patch { name, target, rows: count, bytes: size, checksum, replacements }))
     }
 
-    /// Adds the rows whose exported bytes differ to `bytes`. Gives their ids, and their checksums before and after.
+    /// Adds the rows whose exported bytes differ to `bytes`. Gives their ids and new terms, and their checksums before and after.
     fn append_changes(
         &self,
+        slice: &index::Slice,
         old: &Stack,
         Comparison { new, is_same_variable, .. }: &Comparison,
         bytes: &mut Vec<u8>,
-    ) -> Result<(Vec<i64>, Replacement)> {
+    ) -> Result<(Vec<(i64, Checksum)>, Replacement)> {
         let suspects = match is_same_variable {
             true => self.reader.suspects(old, new)?,
             false => new.rows.clone().map(|row| row as i64).collect(),
         };
+        let terms = if suspects.is_empty() { None } else { self.remembered(slice, old)? };
         let (mut changed, mut before, mut after) = (Vec::new(), Vec::new(), Vec::new());
         let (mut old_sum, mut new_sum) = (Checksum::default(), Checksum::default());
         for ids in suspects.chunks(COMPARED_BYTES.div_ceil(new.row_bytes().max(1))) {
             self.reader.gather(new, ids, Use::Shipping, &mut after)?;
             self.round(new, &mut after, 0)?;
             let width = (after.len() / ids.len()).max(1);
-            self.gather_old(old, ids, (&after, width), &mut before)?;
-            let pairs = before.chunks_exact(width).zip(after.chunks_exact(width));
-            for (&id, (before, after)) in ids.iter().zip(pairs).filter(|(_, (before, after))| before != after)
-            {
-                changed.push(id);
-                old_sum.add(id as usize, before);
-                new_sum.add(id as usize, after);
-                bytes.extend_from_slice(after);
+            if terms.is_none() {
+                self.gather_old(old, ids, (&after, width), &mut before)?;
+            }
+            for (at, (&id, row)) in ids.iter().zip(after.chunks_exact(width)).enumerate() {
+                let old_term = match terms {
+                    Some(terms) => terms[id as usize - slice.rows.start],
+                    None if before[at * width..][..width] == *row => continue,
+                    None => Checksum::term(id as usize, &before[at * width..][..width]),
+                };
+                let new_term = Checksum::term(id as usize, row);
+                if terms.is_none() || new_term != old_term {
+                    changed.push((id, new_term));
+                    (old_sum, new_sum) = (old_sum.plus(old_term), new_sum.plus(new_term));
+                    bytes.extend_from_slice(row);
+                }
             }
         }
         Ok((changed, Replacement { old: Some(old_sum), new: new_sum }))
+    }
+
+    /// The terms of a slice's old rows, if they are to be remembered. The first delta of a series reads the slice for them.
+    fn remembered(&self, slice: &index::Slice, old: &Stack) -> Result<Option<&[Checksum]>> {
+        let Some(terms) = self.shipped.and_then(|it| it.terms(slice)) else { return Ok(None) };
+        if terms.get().is_none() {
+            let mut bytes = vec![0; old.rows.len() * old.row_bytes()];
+            self.reader.fill(old, 0, &mut bytes)?;
+            self.precision.round(old.variable.dtype, &mut bytes, 0);
+            terms.get_or_init(|| terms_of(old, &bytes));
+        }
+        Ok(terms.get().map(Vec::as_slice))
     }
 
     /// Makes `before` the exported bytes of these rows in the old checkpoint. Those that differ from `after` may be unchecked: they

@@ -17,6 +17,7 @@ mod precision;
 mod retired;
 mod rows;
 mod shipment;
+mod shipped;
 mod work;
 
 pub use apply::apply;
@@ -26,6 +27,7 @@ pub use index::{Index, Summary};
 pub use one_file::export_file;
 pub use precision::Precision;
 pub use shipment::Shipment;
+pub use shipped::Shipped;
 use stepwise_checkpoint::StoreError;
 pub use work::Progress;
 

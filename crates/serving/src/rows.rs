@@ -5,12 +5,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stepwise_checkpoint::{Outline, Store};
 use stepwise_graph::Variable;
 use stepwise_ledger::catalog::SavedVariable;
+use stepwise_ledger::layers::Layers;
 use stepwise_protocol::control::Recipe;
 use stepwise_protocol::{Part, Piece, Rows};
 use stepwise_tensor::Tensor;
@@ -21,6 +22,10 @@ use crate::{Error, Result};
 
 /// How many parts are read at once for one file of an export.
 const PARTS_IN_FLIGHT: usize = 4;
+/// A delta asks for the first so many bytes of the parts that it needs at its start.
+const EARLY_BYTES: u64 = 256 << 20;
+/// A delta has so many of those early requests for parts under way at once.
+const EARLY_PARTS_IN_FLIGHT: usize = 16;
 /// Rows that no part has are made by their initializer, in slices of about this size.
 const INITIALIZED_BYTES: usize = 1 << 20;
 /// Two such rows are made together if no more than this lies between them.
@@ -48,6 +53,24 @@ pub(crate) struct Stack<'a> {
     implicit: Vec<Range<usize>>,
     /// Oldest first.
     parts: Vec<Arc<Shared>>,
+    /// Those of the whole variable, unless a save may leave a row out because it has become blank.
+    layers: Option<&'a Layers>,
+}
+
+/// Parts that will be needed soon, in order.
+pub(crate) struct Early(Vec<Weak<Shared>>);
+
+impl Early {
+    /// The first of those that each second stack has and the first lacks.
+    pub fn of<'s>(pairs: impl Iterator<Item = (&'s Stack<'s>, &'s Stack<'s>)>) -> Self {
+        let (mut seen, mut bytes) = (HashSet::new(), 0);
+        let parts = pairs.flat_map(|(old, new)| new.beyond(old)).filter(|it| seen.insert(Arc::as_ptr(it)));
+        let has_room = |it: &Arc<Shared>| {
+            bytes += it.part.bytes;
+            bytes <= EARLY_BYTES
+        };
+        Self(parts.take_while(has_room).map(|it| Arc::downgrade(&it)).collect())
+    }
 }
 
 /// Whether values must be checked against their parts' checksums, which takes reading those whole.
@@ -81,13 +104,26 @@ impl Parts {
             self.0.entry(part.path.clone()).or_insert_with_key(new).clone()
         };
         let parts = source.parts.into_iter().chain(layers).map(share).collect();
-        Stack { variable: &saved.declaration.variable, rows, implicit, parts }
+        let variable = &saved.declaration.variable;
+        Stack { variable, rows, implicit, parts, layers: (!variable.is_sparse()).then_some(&saved.layers) }
     }
 }
 
 impl Stack<'_> {
     pub fn row_bytes(&self) -> usize {
         self.variable.row_shape().iter().product::<usize>() * self.variable.dtype.size()
+    }
+
+    /// Its parts that another lacks.
+    fn beyond(&self, other: &Stack) -> Vec<Arc<Shared>> {
+        let paths = HashSet::<_>::from_iter(other.parts.iter().map(|it| &it.part.path));
+        self.parts.iter().filter(|it| !paths.contains(&it.part.path)).cloned().collect()
+    }
+
+    /// Whether it was saved on top of another, so that the parts which that lacks have every row that has changed.
+    fn builds_on(&self, older: &Stack) -> bool {
+        let top = older.layers.and_then(|it| it.iter().last());
+        top.zip(self.layers).is_some_and(|(top, layers)| layers.iter().any(|it| it == top))
     }
 
     fn initialized(&self, rows: Range<usize>) -> Result<Tensor> {
@@ -134,12 +170,26 @@ impl<'a> Reader<'a> {
 
     /// The ids of the rows that may differ between two stacks of the same rows of one variable. They ascend.
     pub fn suspects(&self, old: &Stack, new: &Stack) -> Result<Vec<i64>> {
-        let [old_paths, new_paths] =
-            [old, new].map(|it| HashSet::<_>::from_iter(it.parts.iter().map(|it| &it.part.path)));
-        let is_own =
-            |it: &&Arc<Shared>| old_paths.contains(&it.part.path) != new_paths.contains(&it.part.path);
-        let unshared: Vec<_> = old.parts.iter().chain(&new.parts).filter(is_own).cloned().collect();
-        self.ids_in(new, &unshared)
+        let mut parts = new.beyond(old);
+        let newer = self.ids_in(new, &parts)?;
+        if new.builds_on(old) || newer.len() == new.rows.len() {
+            return Ok(newer);
+        }
+        parts.extend(old.beyond(new));
+        self.ids_in(new, &parts)
+    }
+
+    /// It stops at a failure. Whoever needs that part reads it again, and reports why.
+    pub fn read_early(&self, Early(parts): Early) {
+        let read = async |part: Weak<Shared>| {
+            if let Some(shared) = part.upgrade() {
+                shared.piece.get_or_try_init(|| self.read(&shared)).await?;
+            }
+            Result::Ok(())
+        };
+        let _ = self.runtime.block_on(
+            stream::iter(parts).map(read).buffer_unordered(EARLY_PARTS_IN_FLIGHT).try_collect::<()>(),
+        );
     }
 
     /// The ids of the rows that a stack's parts have. They ascend.

@@ -1,6 +1,5 @@
 //! Runs one job for each file, on a few threads.
 
-use std::num::NonZero;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, PoisonError};
@@ -38,8 +37,7 @@ impl Progress {
         work: impl Fn(J) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         self.total.fetch_add(jobs.len() as u64, Relaxed);
-        let threads =
-            std::thread::available_parallelism().map_or(1, NonZero::get).min(FILES_AT_ONCE).min(jobs.len());
+        let threads = FILES_AT_ONCE.min(jobs.len());
         let (queue, outcomes) = (Mutex::new(jobs.into_iter().enumerate()), Mutex::new(Vec::new()));
         let next = || queue.lock().unwrap_or_else(PoisonError::into_inner).next();
         let serve = || {

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import hashlib
+import logging
 import re
 import threading
 import time
@@ -27,6 +28,7 @@ RETRY_SECONDS = 0.5
 """The pause before a shipment that has failed is made again."""
 FOLDERS_KEPT = 7
 """A workspace keeps the last checkpoint of so many publications. The next shipment to any other is whole."""
+_LOG = logging.getLogger("stepwise.fit")
 _NAME = re.compile(r"published-[0-9a-f]{8}-\d+")
 
 
@@ -58,6 +60,7 @@ class Publisher:
         identity = publication._parts()[0], patterns, publication.weights_only, dtype, publication.file_bytes
         self._stem = f"published-{hashlib.sha256(repr(identity).encode()).hexdigest()[:8]}-"
         self._last: _Last | None = None
+        self._series = serving.Series()
         self._failing_since: float | None = None
         self._was_refused = False
         self._changed = threading.Condition()
@@ -160,7 +163,9 @@ class Publisher:
             return
         place, name = publication._place(last.number + 1), f"{self._stem}{last.number + 1}"
         since = f"{self._stem}{last.number}" if last.is_named else None
+        began = time.monotonic()
         keeper.keep(checkpoint, name, replace=True)
+        named = time.monotonic()
         serving.export(
             self._store,
             keeper.workspace,
@@ -171,12 +176,16 @@ class Publisher:
             weights_only=publication.weights_only,
             dtype=publication.dtype,
             file_bytes=publication.file_bytes,
+            series=self._series,
             progress=False,
         )
         self._last = _Last(last.number + 1, checkpoint.step, is_named=True)
         self.shipments.append(place)
+        shipped = time.monotonic()
         if since is not None:
             keeper.release(since)
+        seconds = {"naming": named - began, "export": shipped - named, "release": time.monotonic() - shipped}
+        _LOG.debug("step %d is in shipment %d", checkpoint.step, last.number + 1, extra={"seconds": seconds})
 
     def _find_last(self, keeper: Session) -> _Last:
         """Releases the names that an interrupted program has left, too."""

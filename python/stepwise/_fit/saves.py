@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import datetime
+import logging
 import math
 import numbers
 import threading
@@ -23,6 +24,7 @@ Period = int | float | datetime.timedelta | None
 
 RETRY_SECONDS = 30.0
 """A save that has failed is tried again after this long at most."""
+_LOG = logging.getLogger("stepwise.fit")
 
 
 class Saver:
@@ -67,11 +69,17 @@ class Saver:
     def start_if_due(self, submitted: int, committed: int, hurry: bool) -> None:
         """`submitted` and `committed` count batches from the first."""
         if self.is_due(submitted, hurry):
+            began = time.monotonic()
+
+            def offer(save: Future[Checkpoint]) -> None:
+                if not save.exception():
+                    seconds = {"save": time.monotonic() - began}
+                    _LOG.debug("step %d is saved", save.result().step, extra={"seconds": seconds})
+                    self._offer(save.result(), may_be_first=submitted > 0)
+
             self._under_way, self._has_offered = (self._session.start_save(), committed), True
             # The loop may be waiting for a batch by the time that it is done.
-            self._under_way[0].add_done_callback(
-                lambda it: None if it.exception() else self._offer(it.result(), may_be_first=submitted > 0)
-            )
+            self._under_way[0].add_done_callback(offer)
             self._last_index, self._last_time = submitted, time.monotonic()
 
     def start_if_unsaved(self, done: int) -> None:

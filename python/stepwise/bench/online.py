@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import dataclasses
+import logging
 import multiprocessing
 import secrets
 import tempfile
@@ -72,6 +74,8 @@ class _Run:
         self._publication = sw.Publication(published, store=store)
         self._server = _Server(self._publication, self._landing)
         self._batches: list[float] = []
+        self._trained: list[int] = []
+        self._phases = _Phases()
 
     def _compile(self, session: sw.Session) -> tuple[sw.CompiledStep, sw.data.Followed]:
         ranker, landing = _ranker(self._options, self._shards), self._landing
@@ -104,6 +108,7 @@ class _Run:
 
     def _note(self, _: int, result: sw.Result) -> None:
         self._batches.append(time.monotonic())
+        self._trained.append(int(result["trained"]))
         self._server.check()
         if result["trained"] >= self._rows:
             raise sw.Stop
@@ -117,6 +122,7 @@ class _Run:
             ProcessPoolExecutor(1 + SCORERS, spawn) as processes,
             ThreadPoolExecutor(2) as threads,
             self._server.serving(threads),
+            self._phases.listening(),
         ):
             step, data = self._compile(session)
             load, began = threads.submit(self._load, processes), time.monotonic()
@@ -162,6 +168,12 @@ class _Run:
         landing, fresh, took = self._landing, served - landed, np.concatenate(scores) * 1e3
         deltas = np.array([it[1:] for it in self._server.shipments if it[0] > landed[0]])
         seconds = max(self._batches[-1] - landed[0], self._seconds)
+        ends = landing.old_rows + landing.rows * np.arange(1, landing.new_files + 1)
+        # After a rollback a file counts from when it was trained on for good.
+        standing = np.minimum.accumulate(self._trained[::-1])[::-1]
+        trained = np.array(self._batches)[standing.searchsorted(ends)]
+        phases = {"until_trained": trained - landed, "until_served": served - trained}
+        phases |= self._phases.since(landed[0]) | {"read": deltas[:, 1]}
         return {
             "benchmark": "online",
             "old_files": landing.old_files,
@@ -176,7 +188,9 @@ class _Run:
             "score_p99_ms": round(float(np.quantile(took, 0.99)), 1),
             "deltas": len(deltas),
             "delta_p50_mb": round(float(np.median(deltas[:, 0])) / 1e6, 1),
-            "delta_read_p50_s": round(float(np.median(deltas[:, 1])), 3),
+            "phases_p50_p90_longest_s": {
+                name: np.quantile(it, [0.5, 0.9, 1]).round(2).tolist() for name, it in phases.items()
+            },
             "seconds_for_old_files": round(self._server.old_served_at - began, 1),
         }
 
@@ -198,6 +212,33 @@ class _Run:
                 for _ in range(again.take(serial, group)):
                     step.run()
             return all((serial.read(name) == it).all() for name, it in self._server.model.items())
+
+
+class _Phases(logging.Handler):
+    """Hears how long the loop's saves and the parts of its shipments take."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._heard: dict[str, list[tuple[float, float]]] = collections.defaultdict(list)
+
+    @contextlib.contextmanager
+    def listening(self) -> Iterator[None]:
+        logger = logging.getLogger("stepwise.fit")
+        logger.setLevel(logging.DEBUG)
+        logger.addHandler(self)
+        try:
+            yield
+        finally:
+            logger.removeHandler(self)
+            logger.setLevel(logging.NOTSET)
+
+    def emit(self, record: logging.LogRecord) -> None:
+        for name, seconds in getattr(record, "seconds", {}).items():
+            self._heard[name].append((time.monotonic(), seconds))
+
+    def since(self, began: float) -> dict[str, np.ndarray]:
+        later = {name: [seconds for at, seconds in all if at > began] for name, all in self._heard.items()}
+        return {name: np.array(it) for name, it in later.items() if it}
 
 
 class _Server:

@@ -87,7 +87,7 @@ impl ExportCheckpoint {
         let file_bytes = self.file_bytes.map_or(FILE_BYTES, |size| size.0 as usize);
         let order =
             Order { store, workspace, destination, checkpoint, since, selection, precision, file_bytes };
-        let summary = watch(|progress| stepwise_serving::export(&order, progress))?;
+        let summary = watch(|progress| stepwise_serving::export(&order, None, progress))?;
         if json {
             return show(format!("{}\n", json!(summary)));
         }
