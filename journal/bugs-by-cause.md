@@ -30,6 +30,7 @@ Each note in [`bugs/`](bugs) is listed once. The causes are model-labelled, from
 
 An exporter records one path through a module, and leaves out what only PyTorch knows.
 
+- [A stage's calls shared one module, and what they left in it](bugs/stage_shares_one_module_among_its_calls.md)
 - [`load_weights` fails half way on an expanded buffer](bugs/load_weights_fails_on_an_expanded_buffer.md)
 - [An ONNX model that is loaded again ignores a trained scalar](bugs/onnx_evaluation_ignores_a_trained_scalar_weight.md)
 - [An ONNX export trained without its label smoothing](bugs/onnx_exporter_drops_label_smoothing.md)

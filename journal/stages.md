@@ -106,6 +106,26 @@ Twelve checkpointed layers fit in a task of 1 GiB, where the plain ones are refu
 - A stage outside any replica was placed on a parameter task, beside the shards. It now prefers a compute task.
 - Tracebacks named `<dynamic-code>`, since cloudpickle drops a function's file. And it cannot pickle `torch.ops`, nor a custom operation.
 
+## What a module keeps
+
+The first independent tester found seven silent wrong answers, of one kind: **the process had a module, with a history, where the graph has a function.** All of a task's replicas and steps shared it. So a checkpointed layer was run again with another replica's
+`self.mask`, a cache of the weights scored with the first ones for ever, and with a delay a cluster differed from `sw.serial()`.
+
+| Option | Verdict |
+|---|---|
+| Load the module again for each call | It costs milliseconds to seconds, and loses `torch.compile`'s work |
+| A module for each replica, as DDP has | A count would still start again with its process, and differ by placement |
+| Refuse any write to an attribute | It refuses masks, RoPE's caches and `weight_norm` |
+| **Undo each call's writes, and redo them for its backward pass** | Kept. It uses the `Attributes` that tracing already had, less the globals of installed code |
+
+That makes a count wrong in another way, since it is always 1. So the example is run afresh twice, and once after another input. Whatever is the same in the first two and differs in the third is refused.
+A count that moves only on batches unlike the example is not seen.
+
+- `.data` writes leave PyTorch's version alone. Each weight's words are now summed as it comes and after each pass.
+- A change in the backward pass is refused, unless the forward pass changed the same thing, as a checkpointed BatchNorm does.
+- A gradient of None became zeroes, so AdamW decayed a head that the loss did not use. The example now shows which results depend on which arguments, and a step that contradicts it fails.
+- Patches of installed classes, and an `autocast` around the call, now travel. We had thought of refusing patches, but sending them took no more code.
+
 ## What is missing
 
 - **`device="cuda"` has never run on a GPU,** since none could be had. Its tests are skipped, among them those in a sandbox.
@@ -113,5 +133,7 @@ Twelve checkpointed layers fit in a task of 1 GiB, where the plain ones are refu
 - **No machine that runs a stage has a backup,** even with `deterministic=True`, which no pass uses yet. Nor does a new leader go on with such a plan: it repairs it.
 - A replica may be placed on a parameter task whose agent has no interpreter, and the compile then fails where another placement might have worked.
 - A module that PyTorch cannot copy or pickle is refused, such as one with parametrizations. So is a step that calls one twice if the first call changes a buffer.
+- Patches are looked for only in the classes of a module's parts, their files and PyTorch's functions. A weight that only some steps use gets zeroes in the others, as with `zero_grad(set_to_none=False)`.
+- A file of the user's that is imported inside a function does not travel, and the step fails with its name. What `sw.op`'s function keeps between calls stays in its process.
 - **The planner guesses 1 ms** for a stage, whatever it is.
 - A process that dies costs the steps that have tapes in it `Unavailable`, where the leader could launch them again. Memory is measured every 50 ms.

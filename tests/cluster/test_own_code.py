@@ -1,5 +1,6 @@
 """`sw.op` runs a user's function beside a task, and nothing that the function does breaks a promise."""
 
+import functools
 import os
 import signal
 import subprocess
@@ -435,6 +436,30 @@ def test_a_program_that_is_run_again_does_the_same_work_unless_its_code_has_chan
 
     assert run("first") == run("moved, on other lines") == "1 3.0\n"
     assert "KeyConflict" in run("argument", factor=4) and "KeyConflict" in run("helper", operator="+")
+
+
+SETS = """
+import enum
+from stepwise._stages.packing import pack
+Kind = enum.Enum("Kind", "user item shop hour")
+CROSSES = {("user", "item"), ("user", "hour"), ("item", "shop"), None}, set(Kind)
+print(pack(lambda: CROSSES).digest)
+"""
+
+
+def test_the_order_of_a_set_is_no_part_of_the_work():
+    environments = (os.environ | {"PYTHONHASHSEED": str(seed)} for seed in range(4))
+    assert len({subprocess.check_output([sys.executable, "-c", SETS], env=it) for it in environments}) == 1
+
+
+@functools.cache
+def fibonacci(n):
+    return n if n < 2 else fibonacci(n - 1) + fibonacci(n - 2)
+
+
+def test_a_memoized_helper_travels(session):
+    x = sw.Graph().constant(80)
+    assert session.compile(sw.op(lambda n: fibonacci(int(n)), x, like=x)).run().value == fibonacci(80)
 
 
 def test_the_same_code_in_another_file_is_loaded_by_itself(session):

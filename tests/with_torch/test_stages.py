@@ -374,7 +374,7 @@ def test_checkpointed_layers_fit_in_a_task_that_the_plain_ones_do_not():
 
 MEANINGS = """
 import torch, stepwise as sw, test_stages as it
-from stepwise.torch import _stage
+from stepwise.torch._stages import stage as _stage
 add = _stage.add_stage
 _stage.add_stage = lambda graph, name, code, *rest: print(code.digest) or add(graph, name, code, *rest)
 torch.manual_seed = lambda _: None

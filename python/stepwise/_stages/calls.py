@@ -7,7 +7,7 @@ import contextvars
 import functools
 import itertools
 import zlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -100,9 +100,11 @@ def add_stage(
     results: Sequence[Result],
     is_deterministic: bool,
     kept: Sequence[int] = (),
+    only_for: Mapping[int, Sequence[int]] | None = None,
 ) -> list[Tensor]:
     """Gives its results. The arguments at the `differentiable` positions have gradients, and those at the
-    `kept` ones are given to the code only when they have changed.
+    `kept` ones are given to the code only when they have changed. `only_for` names the results that
+    depend on an argument, unless all may.
     """
     if conditions.in_loop.get() or watchers.get():
         raise graph_error(name, "your own code cannot run inside a branch or a loop: put that in the code")
@@ -111,6 +113,7 @@ def add_stage(
         "code": code.text,
         "digest": code.digest,
         "differentiable": list(differentiable),
+        "only_for": list((only_for or {}).items()),
     }
     forward |= {"kept": list(kept), "packages": code.packages}
     stage = {

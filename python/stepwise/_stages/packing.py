@@ -15,7 +15,7 @@ import marshal
 import pickle
 import sys
 import types
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
@@ -59,8 +59,8 @@ class Packed(NamedTuple):
 def pack(code: Code, reducer: Reducer = lambda _: NotImplemented, imports: Iterable[str] = ()) -> Packed:
     """`imports` are packages that it needs for what importing them does, though it does not name them."""
     own = installed()
-    pickler = _Pickler(reducer, own)
-    body, meaning = pickler.dumps(code), _Meaning(reducer, own).dumps(code)
+    pickler = _Pickler(reducer)
+    body, meaning = pickler.dumps(code), _Meaning(reducer).dumps(code)
     versions = {name: _version_of(name) for name in sorted({*pickler.packages, *imports})}
     text = base64.b64encode(pickle.dumps((sys.version_info[:2], versions, body)))
     packages = {name: own[name] for name in ("python", *versions) if name in own} | {"stepwise": ""}
@@ -98,9 +98,24 @@ def _is_beside_metadata(package: str) -> bool:
     return any((file.parent.parent if file.stem == "__init__" else file.parent).glob("*.dist-info"))
 
 
+def is_own(value: Any) -> bool:
+    """Whether a function or a class is from the user's own files, and so goes by value."""
+    module = sys.modules.get(getattr(value, "__module__", None) or "")
+    return module is not None and (module.__name__ == "__main__" or _goes_by_value(module))
+
+
+def _goes_by_value(module: types.ModuleType) -> bool:
+    package = module.__name__.partition(".")[0]
+    return _is_users(module) and not (_is_beside_metadata(package) and package in installed())
+
+
+def _memoized(function: Callable[..., Any], parameters: Mapping[str, Any]) -> Any:
+    return functools.lru_cache(**parameters)(function)
+
+
 class _Pickler(cloudpickle.Pickler):
-    def __init__(self, reducer: Reducer, installed: Container[str]) -> None:
-        self._file, self._reducer, self._installed = io.BytesIO(), reducer, installed
+    def __init__(self, reducer: Reducer) -> None:
+        self._file, self._reducer = io.BytesIO(), reducer
         super().__init__(self._file)
         self.packages: set[str] = set()
         """Those that it has named. Stepwise is left out, so that machines can be upgraded under a loop."""
@@ -118,6 +133,9 @@ class _Pickler(cloudpickle.Pickler):
         if type(value) is types.CodeType:
             # A traceback needs the file's name, which cloudpickle would leave out.
             return marshal.loads, (marshal.dumps(value),)
+        # It would go by name, wherever its function is from.
+        if type(value) is functools._lru_cache_wrapper and is_own(value.__wrapped__):
+            return _memoized, (value.__wrapped__, value.cache_parameters())
         if isinstance(value, type | types.FunctionType | types.BuiltinFunctionType | types.ModuleType):
             self._note(value.__name__ if isinstance(value, types.ModuleType) else value.__module__ or "")
         # A library may put an object of its own class in a module's place, as `torch.ops` is.
@@ -133,7 +151,7 @@ class _Pickler(cloudpickle.Pickler):
         module, package = sys.modules.get(name), name.partition(".")[0]
         if module is None or package in ("__main__", "cloudpickle", "stepwise", *sys.stdlib_module_names):
             return
-        if not _is_users(module) or (package in self._installed and _is_beside_metadata(package)):
+        if not _goes_by_value(module):
             self.packages.add(package)
         elif name not in cloudpickle.list_registry_pickle_by_value():
             self._by_value.enter_context(_by_value(module))
@@ -158,7 +176,7 @@ class _Meaning(_Pickler):
             signature = value.co_argcount, value.co_kwonlyargcount, value.co_flags, value.co_varnames
             handlers = getattr(value, "co_exceptiontable", None)
             return signature, value.co_code, handlers, value.co_consts, value.co_names
-        if type(value) in (set, frozenset) and all(type(it) in (str, bytes, int) for it in value):
+        if type(value) in (set, frozenset):
             return sorted(value, key=repr)
         if type(value) is dict and not _PLACES.isdisjoint(value):
             return [it for it in value.items() if it[0] not in _PLACES]

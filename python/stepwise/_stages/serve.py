@@ -35,6 +35,7 @@ _EAGER_SECONDS = 200e-6
 """It stays awake this long for a call, if the last came as soon. To wake an idle core takes about as long."""
 # The leader keeps the first 4,096 bytes of a failure, and the end of a traceback matters most.
 _TRACEBACK_BYTES = 3500
+_OWN_PACKAGES = ("stepwise._stages", "stepwise.torch._stages")
 
 
 class _Mailbox:
@@ -142,7 +143,7 @@ def _seed(seed: int) -> None:
 def _describe(error: BaseException) -> str:
     """The traceback, from the user's own first frame on."""
     frames = error.__traceback__
-    while frames and frames.tb_frame.f_globals.get("__package__") in ("stepwise._stages", "stepwise.torch"):
+    while frames and frames.tb_frame.f_globals.get("__package__") in _OWN_PACKAGES:
         frames = frames.tb_next
     lines = traceback.format_exception(type(error), error, frames)
     text = "".join(line[: _TRACEBACK_BYTES // 4] for line in lines).strip().encode(errors="replace")

@@ -190,17 +190,23 @@ impl Backpropagation<'_> {
         }
         let wanted: Vec<_> = (0..node.inputs.len()).filter(|&at| self.is_wanted(node.inputs[at])).collect();
         let call = ControlCall { inputs: &node.inputs, grads: &grads, wanted: &wanted };
+        let owed = |terms: Vec<Option<Value>>| {
+            wanted.iter().zip(terms).filter_map(|(&at, term)| Some((node.inputs[at], term?)))
+        };
         let terms = match op {
             _ if grads.is_empty() || wanted.is_empty() => return Ok(()),
             _ if op.is_fused() => {
                 let terms = op.fused_gradients(&mut self.emitter, &node.inputs, &grads, &wanted);
                 let terms = terms.map_err(|error| self.emitter.graph.blame(id, error.message))?;
                 let replicas = grads.iter().find_map(|&(_, grad)| self.emitter.graph.replicas_of(grad));
-                let mut owed =
-                    wanted.into_iter().zip(terms).filter_map(|(at, term)| Some((node.inputs[at], term?)));
-                return owed.try_for_each(|(input, term)| self.owe(input, term, replicas));
+                return owed(terms).try_for_each(|(input, term)| self.owe(input, term, replicas));
             }
-            Pure::Stage(stage) => stages::backward(&mut self.emitter, id, stage, &call)?,
+            Pure::Stage(stage) => {
+                let terms = stages::backward(&mut self.emitter, id, stage, &call)?;
+                return owed(terms).try_for_each(|(input, term)| {
+                    self.owe(input, term, self.emitter.graph.replicas_of(term))
+                });
+            }
             Pure::Cond(cond) => control::cond(&mut self.emitter, cond, &call)?,
             Pure::Scan(scan) => control::scan(&mut self.emitter, scan, &call)?,
             _ => return Err(self.emitter.graph.blame(id, "it has no gradient: use scan, or stop_gradient")),

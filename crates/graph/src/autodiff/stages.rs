@@ -1,20 +1,22 @@
 //! The gradient of the user's own code is one more stage, which goes on from where that left off.
 
+use std::collections::HashSet;
+
 use super::Result;
 use super::control::ControlCall;
 use super::emitter::Emitter;
 use crate::ops::{Axis, Pass, Stage};
 use crate::{Constraint, NodeId, Pure, Value};
 
-/// The gradient of each wanted input of the node `id`, which is `stage`.
+/// The gradient of each wanted input of the node `id`, which is `stage`, unless the results in use do not depend on it.
 pub(super) fn backward(
     emitter: &mut Emitter,
     id: NodeId,
     stage: &Stage,
     call: &ControlCall,
-) -> Result<Vec<Value>> {
+) -> Result<Vec<Option<Value>>> {
     let (graph, first) = (&*emitter.graph, stage.lengths() + 1);
-    let Pass::Forward { differentiable, .. } = &stage.pass else {
+    let Pass::Forward { differentiable, only_for, .. } = &stage.pass else {
         return Err(graph.blame(id, format!("the gradient of {} has no gradient itself", stage.name)));
     };
     let place = |&input: &usize| differentiable.binary_search(&input.checked_sub(first)?).ok();
@@ -50,5 +52,11 @@ pub(super) fn backward(
     let added = emitter.pure(Stage { pass, results, name: stage.name.clone(), ..*stage }, &inputs);
     emitter.context.constraint = outer;
     let node = added?.node;
-    Ok(places.into_iter().map(|place| Value { node, output: place as u16 }).collect())
+    let is_given = |result: &usize| call.grads.iter().any(|(given, _)| given == result);
+    let apart: HashSet<usize> =
+        only_for.iter().filter(|(_, results)| !results.iter().any(is_given)).map(|&(at, _)| at).collect();
+    let gradient = |place: usize| {
+        (!apart.contains(&differentiable[place])).then_some(Value { node, output: place as u16 })
+    };
+    Ok(places.into_iter().map(gradient).collect())
 }

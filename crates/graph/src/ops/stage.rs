@@ -46,6 +46,8 @@ pub enum Pass {
         digest: String,
         /// The positions of the arguments that have gradients. With none, there is no tape.
         differentiable: Vec<usize>,
+        /// For some of those, the only results that depend on them. The others' gradients give them none, and not zeroes.
+        only_for: Arc<[(usize, Vec<usize>)]>,
         /// The positions of the arguments that the code keeps from call to call, and is given only when they have changed.
         kept: Arc<[usize]>,
         /// The version of Python and of each package that it needs. With an empty one, any will do.
@@ -121,7 +123,7 @@ impl Operation for Stage {
         ensure!(*seed_or_tape == scalar, "a seed or a tape is an int64 scalar");
         ensure!(self.name.len() <= MAX_NAME_BYTES, "a name has at most {MAX_NAME_BYTES} bytes");
         match &self.pass {
-            Pass::Forward { code, digest, differentiable, kept, packages } => {
+            Pass::Forward { code, digest, differentiable, kept, packages, .. } => {
                 ensure!(
                     code.len() <= MAX_CODE_BYTES && digest.len() <= MAX_NAME_BYTES,
                     "its code and all that this refers to take {} bytes, and at most {MAX_CODE_BYTES} may: pass large arrays as variables",

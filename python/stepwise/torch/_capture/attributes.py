@@ -69,6 +69,18 @@ class _Holder(NamedTuple):
         return f"{self.name}[{key!r:.40}]" if self.is_indexed else f"{self.name}.{key}".lstrip(".")
 
 
+class Writes(list[tuple[_Holder, _Contents, _Contents]]):
+    """Some holders, with their contents before and after a call."""
+
+    def undo(self) -> None:
+        for holder, before, _ in self:
+            holder.write(before)
+
+    def redo(self) -> None:
+        for holder, _, after in self:
+            holder.write(after)
+
+
 class _Table:
     """The plain data that a long container holds, such as a list of items for each of a million users.
 
@@ -140,9 +152,13 @@ class _Table:
 
 
 class Attributes:
-    """The plain state of a module, as it was when this was made."""
+    """The plain state of a module, as it was when this was made.
 
-    def __init__(self, module: torch.nn.Module) -> None:
+    Unless it `follows_libraries`, the globals of installed code are left out.
+    """
+
+    def __init__(self, module: torch.nn.Module, follows_libraries: bool = True) -> None:
+        self._follows_libraries = follows_libraries
         self._before: list[tuple[_Holder, _Contents]] = []
         self._tables: list[_Table] = []
         self.files: set[str] = set()
@@ -206,11 +222,14 @@ class Attributes:
                 if not all(map(operator.is_, new, values)):
                     holder.write(_Contents(keys, new))
 
+    def written(self) -> Writes:
+        """What differs now from when this was made."""
+        holders = [*self._own, *_changed_parts(self._own_tables)]
+        return Writes((it, before, now) for it, before in holders if not _are_same(before, now := it.read()))
+
     def restore(self) -> None:
         """Takes out what tracing has left behind, such as the last attention scores that a layer keeps."""
-        for holder, before in [*self._own, *_changed_parts(self._own_tables)]:
-            if not _are_same(before, holder.read()):
-                holder.write(before)
+        self.written().undo()
         # A traced result would spoil every later call.
         for function in filter(_has_traced_result, self._memoized):
             function.cache_clear()
@@ -301,7 +320,8 @@ class Attributes:
     def _visit_function(self, function: types.FunctionType) -> None:
         code = function.__code__
         cells = list(zip(code.co_freevars, function.__closure__ or (), strict=True))
-        if function.__globals__.get("__name__", "").partition(".")[0] in _OPAQUE:
+        is_left_out = not self._follows_libraries and is_installed(code, function.__globals__)
+        if is_left_out or function.__globals__.get("__name__", "").partition(".")[0] in _OPAQUE:
             # It may be a decorator's wrapper around a function of the user's.
             self._follow([(code.co_name, vars(function).get("__wrapped__"))])
             return

@@ -3,14 +3,11 @@
 from __future__ import annotations
 
 import contextvars
-import copy
 import functools
 import inspect
 import sys
 from collections.abc import Callable, Mapping, Sequence
-from typing import TYPE_CHECKING, Any, NamedTuple
-
-import numpy as np
+from typing import TYPE_CHECKING, Any
 
 import stepwise as sw
 from stepwise._graph import conditions, dtypes
@@ -26,7 +23,7 @@ if TYPE_CHECKING:
     import torch
 
     from stepwise._stages.packing import Packed
-    from stepwise.torch._capture.arguments import Flattener
+    from stepwise.torch._stages.staged import Form
 
 
 def stage(
@@ -57,17 +54,6 @@ def stage(
         raise graph_error("torch.stage", "it takes an nn.Module, an example of its arguments and an sw.Graph")
     with building:
         return Stage(module, example_inputs, graph, str(device), deterministic, init or {}, prefix)
-
-
-class _Form(NamedTuple):
-    """What a module gave for the example, in one mode."""
-
-    structure: Any
-    results: list[Result]
-    changed: list[str]
-    """The buffers whose new values follow the results."""
-    kept: list[int]
-    """The positions of the parameters that it left alone, which can stay with the workers' copies."""
 
 
 class Stage(Model):
@@ -115,6 +101,7 @@ class Stage(Model):
 
         from stepwise.torch._capture.arguments import Flattener, Ready, bind, rebuild, with_ready
         from stepwise.torch._capture.state import in_mode
+        from stepwise.torch._stages.trial import Trial
 
         is_modules_own = "training" in inspect.signature(self._module.forward).parameters
         mode = self._training if is_modules_own else kwargs.pop("training", self._training)
@@ -123,13 +110,16 @@ class Stage(Model):
             flat.flatten(dict(bind(self._module, args, kwargs).arguments), self._example), Ready.NOTHING
         )
         inputs = list(map(self._conformed, flat.tensors, flat.examples))
+        learned = list(map(self._is_learned, inputs, flat.examples))
         with building, in_mode(self._module, mode):
             self._check_weights()
-            form = self._form(arguments, flat, inputs)
+            shapes = [x.shape for x in inputs]
+            form = Trial(self._module, self._weights, arguments, flat.examples, learned, self._device).form(
+                shapes
+            )
             code = self._pack(arguments, form)
         weights = [self.variables[name] for name in self._weights]
-        tracked = [it.tensor.requires_grad for it in self._weights.values()]
-        tracked += map(self._is_learned, inputs, flat.examples)
+        tracked = [*(it.tensor.requires_grad for it in self._weights.values()), *learned]
         # A gradient that is asked of any other input is refused, and not taken for zero.
         stopped = [not (has_gradient and it) for it in tracked[: len(weights)]] + [not has_gradient] * len(
             inputs
@@ -143,7 +133,15 @@ class Stage(Model):
         results = [*form.results, *(Result(it.shape, it.dtype) for it in buffers)]
         first = len(self.graph._nodes.native)
         outputs = add_stage(
-            self.graph, self._name, code, operands, differentiable, results, self._is_deterministic, form.kept
+            self.graph,
+            self._name,
+            code,
+            operands,
+            differentiable,
+            results,
+            self._is_deterministic,
+            form.kept,
+            form.only_for,
         )
         for variable in weights if has_gradient else ():
             variable._note_use(first, len(self.graph._nodes.native))
@@ -206,75 +204,16 @@ class Stage(Model):
                 self.graph.variable(prefix + name, own.shape, own.dtype, first), names, tensor, prefix
             )
 
-    def _form(self, arguments: Any, flat: Flattener, inputs: Sequence[sw.Tensor]) -> _Form:
-        """Runs a copy of the module on the example."""
-        import torch
-        from torch._library.custom_ops import OPDEFS
-
-        from stepwise.torch._capture.arguments import call_module, flatten_results
-        from stepwise.torch._staged import crossing_dtype
-
-        examples = [it.detach().clone() for it in flat.examples if it is not None]
-        # A client need not have the workers' device.
-        device = self._device if torch.accelerator.is_available() else "cpu"
-        outputs: list[torch.Tensor] = []
-        try:
-            twin = copy.deepcopy(self._module, {id(it): it for it in OPDEFS.values()}).to(device)
-            versions = {name: (it, it._version) for name, it in twin.named_parameters(remove_duplicate=False)}
-            with torch.random.fork_rng(devices=[]), torch.compiler.set_stance("force_eager"):
-                returned = call_module(twin, arguments, [it.to(device) for it in examples])
-        except Exception as error:
-            raise graph_error(self._name, f"PyTorch fails on the example: {error!r:.500}") from error
-        structure, after = (
-            flatten_results(returned, outputs),
-            dict(twin.named_buffers(remove_duplicate=False)),
-        )
-        trains = any(it.training for it in self._module.modules())
-        changed = [
-            name
-            for name, it in self._weights.items()
-            if name in after and (trains or not torch.equal(after[name].cpu(), it.tensor.cpu()))
-        ]
-        pairs = [
-            it
-            for x, example in zip(inputs, examples, strict=True)
-            for it in zip(x.shape, example.shape, strict=True)
-        ]
-        widths = (
-            {n for it in self._weights.values() for n in it.tensor.shape}
-            | {1}
-            | {n for own, n in pairs if own == n}
-        )
-        widths -= {n for own, n in pairs if own != n}
-        results = [
-            # Any other length may depend on the batch, and is left to each step.
-            Result(
-                [n if axis and n in widths else None for axis, n in enumerate(x.shape)],
-                np.dtype(crossing_dtype(x)),
-            )
-            for x in outputs
-        ]
-        untouched = {name for name, (it, version) in versions.items() if it._version == version}
-        return _Form(
-            structure, results, changed, [at for at, it in enumerate(self._weights) if it in untouched]
-        )
-
-    def _pack(self, arguments: Any, form: _Form) -> Packed:
+    def _pack(self, arguments: Any, form: Form) -> Packed:
         from stepwise._stages.packing import pack
-        from stepwise.torch._staged import StagedModule, reducer
+        from stepwise.torch._stages.sending import Reducer, surroundings
+        from stepwise.torch._stages.staged import StagedModule
 
         weights = {name: it.tensor for name, it in self._weights.items()}
-        code = StagedModule(
-            self._module,
-            weights,
-            arguments,
-            form.structure,
-            form.changed,
-            self._device,
-            dict.fromkeys(form.kept),
-        )
+        around = surroundings(self._module, self._device)
+        code = StagedModule(self._module, weights, arguments, form, self._device, around)
         try:
-            return pack(code, reducer(weights.values(), self._device), sys.modules.keys() & {"fbgemm_gpu"})
+            return pack(code, Reducer(weights.values(), self._device), sys.modules.keys() & {"fbgemm_gpu"})
         except Exception as error:
             raise graph_error(self._name, f"it cannot be sent to the workers: {error}") from error
 

@@ -1,0 +1,1 @@
+"""`sw.torch.stage`: modules that PyTorch itself runs on the workers."""
