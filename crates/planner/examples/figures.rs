@@ -15,6 +15,11 @@ use stepwise_program::{
 
 /// What steps were seen to lose to the machines of a crowded cloud.
 const LATENESS_MS: [f64; 11] = [0.43, 0.06, 1.27, 0.22, 0.83, 0.13, 1.89, 0.33, 0.59, 1.07, 0.1];
+/// Speeds like those of a crowded cloud's machines.
+const SPEEDS: [f64; 25] = [
+    1.0, 0.9, 0.8, 1.0, 0.58, 0.95, 0.85, 1.0, 0.7, 0.9, 1.0, 0.8, 0.33, 0.95, 0.75, 1.0, 0.85, 0.65, 0.9,
+    1.0, 0.48, 0.8, 1.0, 0.7, 0.9,
+];
 
 fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1));
@@ -90,12 +95,17 @@ fn setting(name: &str) -> (Cluster, Costs) {
             .into(),
         ..costs
     };
+    let uneven = |costs| Costs {
+        measures: SPEEDS.map(|speed| stepwise_planner::Measure { lateness: 0.0, speed }).repeat(3).into(),
+        ..costs
+    };
     match name {
         "solo" => (cluster(&[(1, 32, 32)]), one_host),
         "box" => (cluster(&[(10, 8, 0), (50, 0, 8)]), one_host),
         "60" => (cluster(&[(10, 8, 0), (50, 0, 8)]), hosts(4, 250e6)),
         "60-crowded" => (cluster(&[(10, 8, 0), (50, 0, 8)]), crowded(hosts(4, 250e6))),
         "60-gigabit" => (cluster(&[(10, 4, 0), (50, 0, 8)]), hosts(4, 125e6)),
+        "60-uneven" => (cluster(&[(10, 4, 0), (50, 0, 8)]), uneven(hosts(4, 125e6))),
         "250" => (cluster(&[(50, 16, 0), (200, 0, 16)]), crowded(hosts(2, 250e6))),
         "1000" => (cluster(&[(200, 4, 0), (800, 0, 5)]), crowded(hosts(2, 250e6))),
         "800" => (cluster(&[(160, 5, 0), (640, 0, 5)]), hosts(2, 250e6)),

@@ -11,6 +11,9 @@ use crate::{EarlierTasks, Measure};
 
 /// The wait for the latest machine lies between the greatest of their latenesses and the sum. It is their norm of this order.
 pub(crate) const LATENESS_NORM: f64 = 1.0 / 0.6;
+/// Weights that take a link this long have a flat exchange if that fits, since it has the fewest bytes and hops. Forecasts cannot tell the
+/// forms apart then, because they let nothing overtake on a link.
+pub(crate) const BULKY_SECONDS: f64 = 0.05;
 /// Every machine on a host of its own is taken to be this many seconds late, or less on a network of under a millisecond.
 const LEAST_LATENESS: f64 = 0.15e-3;
 /// So many bytes cost a virtual machine's link as much processor time as an empty frame does.

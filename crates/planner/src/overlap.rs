@@ -204,7 +204,7 @@ impl<'a> Paths<'a> {
 /// Which receiver a machine serves first, among those whose transfers are due together.
 ///
 /// Where all send to all, each begins with the next, so that every link has something to bring. Where few send to many, they all serve
-/// those in much the same order, the slowest first. Those then start early, and their gradients come while the last still wait.
+/// those in much the same order, those with the most to do for their speed first. Those then start early, and their gradients come while the last still wait.
 struct Turns {
     /// The positions of the few, and of the many.
     senders: BTreeMap<MachineId, u32>,
@@ -216,11 +216,13 @@ impl Turns {
         let large =
             (0..paths.net.work.len()).filter(|&at| paths.net.large_nodes.contains(&paths.net.work[at].node));
         let spread = large.filter_map(|at| paths.bursts_of(at)).filter(|&bursts| paths.is_spread(bursts));
-        let (senders, receivers): (BTreeSet<_>, BTreeSet<_>) =
-            spread.map(|[from, to]| (from.0.0, to.0.0)).unzip();
-        let (mut receivers, speed) =
-            (Vec::from_iter(receivers), |machine| paths.costs.measure(machine).speed);
-        receivers.sort_by(|&a, &b| speed(a).total_cmp(&speed(b)));
+        let (mut senders, mut loads) = (BTreeSet::new(), BTreeMap::<MachineId, f64>::new());
+        for [from, to] in spread {
+            senders.insert(from.0.0);
+            *loads.entry(to.0.0).or_default() += paths.bursts[&to] as f64 / paths.costs.measure(to.0.0).speed;
+        }
+        let mut receivers = Vec::from_iter(loads.keys().copied());
+        receivers.sort_by(|a, b| loads[b].total_cmp(&loads[a]));
         Self {
             senders: senders.into_iter().zip(0..).collect(),
             receivers: receivers.into_iter().zip(0..).collect(),

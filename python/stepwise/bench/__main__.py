@@ -6,6 +6,7 @@ import argparse
 import dataclasses
 import json
 import os
+import signal
 import sys
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -192,8 +193,13 @@ def main(arguments: Sequence[str] | None = None) -> int:
     """Returns 0 unless the run fails or differs from the serial one."""
     settings = vars(parser().parse_args(arguments))
     as_json, recorded = settings.pop("json"), settings.pop("verify_record")
+
+    def show(found: dict[str, Any]) -> None:
+        lines = [json.dumps(found)] if as_json else [f"{key:32}{value}" for key, value in found.items()]
+        print(*lines, sep="\n", flush=True)
+
     try:
-        found = verify_record(recorded, settings["progress"]) if recorded else run(Options(**settings))
+        found = verify_record(recorded, settings["progress"]) if recorded else run(Options(**settings), show)
     except (sw.Error, OSError) as error:
         print(f"stepwise bench: {type(error).__name__}: {error}", file=sys.stderr)
         if as_json:
@@ -201,9 +207,11 @@ def main(arguments: Sequence[str] | None = None) -> int:
         return 1
     except KeyboardInterrupt:
         return 130
-    print(json.dumps(found) if as_json else "\n".join(f"{key:32}{value}" for key, value in found.items()))
+    show(found)
     return 1 if found["verified"] is False else 0
 
 
 if __name__ == "__main__":
+    # A run that a time limit ends still prints its figures, and drops its workspace.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     sys.exit(main())

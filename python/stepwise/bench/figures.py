@@ -18,6 +18,7 @@ LOSS_WINDOW = 100
 TIMELINE_SECONDS = 5
 SLOW_STEPS_SHOWN = 10
 PAUSES_SHOWN = 8
+MOST_GAPS_SHOWN = 100
 
 
 class Meter:
@@ -26,6 +27,10 @@ class Meter:
     def __init__(self, site: Site) -> None:
         self._site, self._tasks, self._machines = site, site.tasks(), site.machines()
         self._traffic, self._load, self._opened = site.traffic(), site.leader_load(), time.monotonic()
+
+    def cut_short(self, record: Record) -> dict[str, Any]:
+        """Those that need nothing more of the cluster. Every result counts as a step."""
+        return {"benchmark": self._site.options.label, "cut_short": True, **speed(record, self._opened)}
 
     def read(self, record: Record) -> dict[str, Any]:
         """Call it as soon as the run has ended."""
@@ -63,11 +68,13 @@ def speed(record: Record, opened: float) -> dict[str, Any]:
     """
     times = np.sort([seen.time for seen in record.seen])
     seconds = times[-1] - record.began
-    steps = sum(report.steps for report in record.reports)
+    steps = sum(report.steps for report in record.reports) if record.reports else len(times)
+    later = times[len(times) // 2 :]
     p50, p99 = np.percentile([1000 * seen.result.seconds for seen in record.seen], [50, 99])
     gaps = np.percentile(1000 * np.diff(times), [50, 99]).round(2).tolist() if len(times) > 1 else [None] * 2
     return {
         "steps_per_minute": round(60 * steps / seconds, 1),
+        "steps_per_minute_in_second_half": round(60 / np.diff(later).mean(), 1) if np.ptp(later) else None,
         "p50_ms": round(p50, 2),
         "p99_ms": round(p99, 2),
         "gap_p50_ms": gaps[0],
@@ -80,6 +87,7 @@ def speed(record: Record, opened: float) -> dict[str, Any]:
         "lost_steps": sum(report.lost_steps for report in record.reports),
         "checkpoints": sum(report.saves for report in record.reports),
         "step_ms": round(1000 * seconds / max(steps, 1), 3),
+        "gaps_s": np.diff(times).round(2).tolist() if len(times) <= MOST_GAPS_SHOWN else None,
         "steps_each_5_s": np.bincount(((times - record.began) // TIMELINE_SECONDS).astype(int)).tolist(),
     }
 

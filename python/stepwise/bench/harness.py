@@ -26,7 +26,7 @@ from stepwise.bench.predict import predict
 from stepwise.bench.site import Site, open_site
 from stepwise.bench.small_steps import jobs, sparse, subsets
 from stepwise.bench.swarm import swarm
-from stepwise.bench.training import STEPS_BEFORE_TRACE, train
+from stepwise.bench.training import SHARE_BEFORE_TRACE, STEPS_BEFORE_TRACE, train
 from stepwise.bench.watch import watching
 
 BENCHMARKS: dict[str, Callable[[Options, Tasks], list[Client]]] = {
@@ -59,10 +59,14 @@ STUDIES: dict[str, Callable[[Options], dict[str, Any]]] = {
 }
 """Benchmarks that are not one training run, and have figures of their own."""
 DIFFERENCES_SHOWN = 5
+OnCut = Callable[[dict[str, Any]], None]
 
 
-def run(options: Options) -> dict[str, Any]:
-    """Runs a benchmark. Among its figures, `verified` is None unless the options asked for that."""
+def run(options: Options, on_cut: OnCut = lambda _: None) -> dict[str, Any]:
+    """Runs a benchmark. Among its figures, `verified` is None unless the options asked for that.
+
+    If training is interrupted or fails, `on_cut` is given the figures so far.
+    """
     if options.write_input:
         return write_input(options)
     if options.name in STUDIES:
@@ -74,7 +78,7 @@ def run(options: Options) -> dict[str, Any]:
     if options.name in ("solo", "dlrm", "tables") and options.connect is None:
         options = options.with_size(*box_size())
     with files.with_folder(options) as options, open_site(options) as site:
-        return measure(site, options)
+        return measure(site, options, on_cut)
 
 
 def verify_record(path: str, progress: bool | None = None) -> dict[str, Any]:
@@ -92,12 +96,12 @@ def verify_record(path: str, progress: bool | None = None) -> dict[str, Any]:
     }
 
 
-def measure(site: Site, options: Options) -> dict[str, Any]:
+def measure(site: Site, options: Options, on_cut: OnCut = lambda _: None) -> dict[str, Any]:
     """`run`, on a cluster that is ready."""
     tasks, meter = site.tasks(), figures.Meter(site)
     clients = BENCHMARKS[options.name](options, tasks)
     with watching(site) if options.watch else contextlib.nullcontext() as watched:
-        record = train(site, clients)
+        record = train(site, clients, lambda record: on_cut(meter.cut_short(record)))
     found = meter.read(record)
     if clients[0].examples:
         found["examples_per_second"] = figures.examples_per_second(record, clients[0].examples)
@@ -114,7 +118,8 @@ def measure(site: Site, options: Options) -> dict[str, Any]:
         record.trace.result().save(options.trace)
         print(record.trace.result(), file=sys.stderr)
     elif options.trace:
-        print(f"nothing was traced: that begins after {STEPS_BEFORE_TRACE} steps", file=sys.stderr)
+        when = f"{STEPS_BEFORE_TRACE} steps or {SHARE_BEFORE_TRACE:.0%} of --seconds"
+        print(f"nothing was traced: that begins after {when}", file=sys.stderr)
     # The clients have been told of every rollback, and have run its steps again.
     for loss in site.session.losses()[-1:]:
         site.session.acknowledge(loss)

@@ -6,7 +6,7 @@ import contextlib
 import os
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_EXCEPTION, Executor, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -25,6 +25,8 @@ DRAIN = -1
 """Stands for the index of a step that only applies a pending gradient."""
 FEED_THREADS = 4
 STEPS_BEFORE_TRACE = 100
+SHARE_BEFORE_TRACE = 0.6
+"""A run of long steps is traced once this share of its time has passed."""
 STEPS_BEFORE_USAGE = 20
 """The processor's time is counted from here, so that loading and compiling are left out."""
 
@@ -63,8 +65,11 @@ def parse_key(key: str) -> tuple[int, int]:
     return int(client), DRAIN if index.startswith("pending-") else int(index)
 
 
-def train(site: Site, clients: Sequence[Client]) -> Record:
-    """Compiles every client's step, and then runs them all at once for as long as the options say."""
+def train(site: Site, clients: Sequence[Client], on_cut: Callable[[Record], None] = lambda _: None) -> Record:
+    """Compiles every client's step, and then runs them all at once for as long as the options say.
+
+    If that is interrupted or fails after some results, `on_cut` is first given their record.
+    """
     with contextlib.ExitStack() as stack:
         sessions = [stack.enter_context(site.open_session()) for _ in clients]
         steps = [
@@ -85,14 +90,12 @@ def train(site: Site, clients: Sequence[Client]) -> Record:
         stack.enter_context(bad_night(site, driver.record.began, driver.record.seen.__len__))
         stack.enter_context(slow_machines(site, driver.record.began))
         stack.enter_context(churn(site, driver.record.began, driver.record.struck))
-        # One client stays on this thread, where Ctrl-C reaches it at once.
-        if len(clients) == 1:
-            driver.record.reports = [driver.fit(0)]
-        else:
-            fits = [threads.submit(driver.fit, number) for number in range(len(clients))]
-            wait(fits, return_when=FIRST_EXCEPTION)
-            driver.stopped.set()
-            driver.record.reports = [fit.result() for fit in fits]
+        try:
+            driver.record.reports = driver.fit_all(threads)
+        except (KeyboardInterrupt, sw.Error):
+            if driver.record.seen:
+                on_cut(driver.record)
+            raise
         if driver.sample:
             driver.record.usage = driver.sample.per_step_until(len(driver.record.seen))
         driver.record.usage |= peak
@@ -112,6 +115,20 @@ class _Driver:
     sample: Sample | None = None
     stopped: threading.Event = field(default_factory=threading.Event)
 
+    def fit_all(self, threads: Executor) -> list[sw.FitReport]:
+        # One client stays on this thread, where Ctrl-C reaches it at once.
+        if len(self.clients) == 1:
+            return [self.fit(0)]
+        fits = [threads.submit(self.fit, number) for number in range(len(self.clients))]
+        wait(fits, return_when=FIRST_EXCEPTION)
+        self.stopped.set()
+        return [fit.result() for fit in fits]
+
+    def is_trace_due(self, index: int) -> bool:
+        limit = self.site.options.time_limit
+        is_late = limit is not None and time.monotonic() - self.record.began > SHARE_BEFORE_TRACE * limit
+        return self.record.trace is None and (index == STEPS_BEFORE_TRACE or is_late)
+
     def fit(self, number: int) -> sw.FitReport:
         options, make = self.site.options, self.clients[number].feeds
         prefetcher = make and Prefetcher(make, self.feeders, depth=2 * FEED_THREADS)
@@ -125,7 +142,7 @@ class _Driver:
             self.record.seen.append(Seen(time.monotonic(), result))
             if (number, index) == (0, STEPS_BEFORE_USAGE):
                 self.sample = Sample(self.roles, len(self.record.seen))
-            if options.trace and (number, index) == (0, STEPS_BEFORE_TRACE):
+            if options.trace and number == 0 and self.is_trace_due(index):
                 self.record.trace = self.site.session.trace(4)
 
         def share(total: int) -> int:

@@ -24,7 +24,7 @@ impl Context {
         let measure = |(&stalls, machine): (&f64, MachineId)| {
             let stalls = common.map_or(stalls, |common| (stalls - common - NOISE_ON_ONE_HOST).max(0.0));
             let lag = self.health.straggler(machine).map(|it| it.lag.max(LEAST_LAG).as_secs_f64());
-            Measure { lateness: lag.unwrap_or(stalls), speed: self.health.speeds.of(machine) }
+            Measure { lateness: lag.unwrap_or(stalls), speed: self.health.speeds.for_plans(machine) }
         };
         stalls.iter().zip((0..).map(MachineId)).map(measure).collect()
     }

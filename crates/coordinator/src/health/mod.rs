@@ -105,7 +105,7 @@ impl Health {
 
     /// Whether a machine is neither late nor so slow that a spare should do its work.
     pub fn keeps_up(&self, machine: MachineId) -> bool {
-        self.straggler(machine).is_none() && self.speeds.of(machine) > SPEED_FOR_A_SPARE
+        self.straggler(machine).is_none() && self.speeds.level(machine) > SPEED_FOR_A_SPARE
     }
 
     /// Whether a machine, or one of its links, keeps failing.

@@ -79,7 +79,7 @@ impl Context {
         self.suspect_silent_tasks(&is_held_up_by);
         self.review_stragglers(&works);
         self.review_stalling_holders(&works);
-        self.health.speeds.forget_old(self.now);
+        self.health.speeds.tick(self.now);
         self.health.measures = self.measure_machines();
     }
 

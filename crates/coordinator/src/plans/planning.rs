@@ -536,8 +536,9 @@ impl PlanEntry {
     /// Whether the plan that it has still works, and a new one promises too little over it.
     fn keeps_its_plan(&mut self, cx: &Context, old: &Forecast, new: &Forecast, is_recast: bool) -> bool {
         let Some(layout) = self.layout.as_mut().filter(|layout| layout.is_usable(cx)) else { return false };
-        let changes = self.tuning.is_worth_a_change(cx, old, new, is_recast);
-        tracing::info!(old = old.seconds, new = new.seconds, changes, is_recast, "planned a step again");
+        let [before, after] = [old, new].map(|it| if is_recast { it.for_recasts } else { it.seconds });
+        let changes = self.tuning.is_worth_a_change(cx, before, after, is_recast);
+        tracing::info!(old = before, new = after, changes, is_recast, "planned a step again");
         layout.plan.forecast = old.clone();
         if is_recast {
             self.tuning.recasts.end(Probe::PlanWasRecast.hit_if(changes), cx.now);

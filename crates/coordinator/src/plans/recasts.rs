@@ -48,8 +48,7 @@ fn only_holds_shards(Plan { precedent, .. }: &Plan, machine: MachineId) -> bool 
 
 /// A line for each of the first few machines that were slow when the planner was asked for this plan.
 pub(super) fn explain_shares(cx: &Context, recasts: &Recasts, plan: &Plan) -> String {
-    let slow =
-        recasts.planned_for.iter().zip((0..).map(MachineId)).filter(|(measure, _)| measure.speed < 1.0);
+    let slow = recasts.planned_for.iter().zip((0..).map(MachineId)).filter(|(measure, _)| measure.is_slow());
     let line = |(measure, machine): (&Measure, MachineId)| {
         let replicas = plan.precedent.spreads.iter().flat_map(|(_, spread)| spread);
         let (name, count) =

@@ -36,16 +36,19 @@ pub(super) struct Stopwatch {
 impl Stopwatch {
     /// Counts a step that has just committed.
     pub fn count(&mut self, cx: &mut Context, plan: &Plan) {
+        let every = EVERY * cx.slack().factor();
+        // A long step has left no older report by the time it commits.
+        let is_first_and_long = self.looked.is_none() && plan.forecast.seconds >= 2.0 * every.as_secs_f64();
         let (looked_at, all_steps) = *self.looked.get_or_insert((cx.now, cx.gauges.steps));
         let span = cx.now - looked_at;
         self.steps += 1;
-        if span < EVERY * cx.slack().factor() {
+        if span < every && !is_first_and_long {
             return;
         }
         let steps = std::mem::take(&mut self.steps);
         let is_alone = 10 * steps >= 9 * (cx.gauges.steps - all_steps);
         self.looked = Some((cx.now, cx.gauges.steps));
-        self.step_seconds = Some(span.as_secs_f64() / steps as f64);
+        self.step_seconds = (!is_first_and_long).then(|| span.as_secs_f64() / steps as f64);
         let spreads = plan.precedent.spreads.iter().flat_map(|(_, spread)| spread);
         let with_replicas = BTreeSet::from_iter(spreads.map(|task| task.machine));
         let mut timed = Vec::new();

@@ -175,10 +175,10 @@ impl Tuning {
         is_tuned(placer) && self.recasts.is_due(self.trial.is_some(), cx.now)
     }
 
-    pub fn is_worth_a_change(&self, cx: &Context, old: &Forecast, new: &Forecast, is_recast: bool) -> bool {
+    pub fn is_worth_a_change(&self, cx: &Context, old: f64, new: f64, is_recast: bool) -> bool {
         let factor = if is_recast { GAIN_OF_A_RECAST } else { f64::from(1 << self.failed_trials.min(4)) };
         let gain = f64::from(cx.settings.least_gain_percent) / 100.0 * factor;
-        new.seconds * (1.0 + gain) < old.seconds
+        new * (1.0 + gain) < old
     }
 
     /// Notes a new plan. If it was chosen only for its speed, the `old` one is kept to fall back on.

@@ -6,6 +6,7 @@ use stepwise_graph::GraphError;
 use stepwise_program::{Choices, Cover, Exchange, ExchangeForm, OwnersOn, Placer};
 
 use super::{Draft, Drafter, Placed};
+use crate::costs::BULKY_SECONDS;
 use crate::lower::{Breadth, Ownable};
 use crate::place::{Placement, usual_idle_owners};
 use crate::rng::Rng;
@@ -18,9 +19,6 @@ const WORTH_OWNERS: f64 = 0.95;
 /// A nested exchange replaces a flat one only if it cuts a step to this share. Each of its further hops waits for the slowest
 /// of many frames, which a forecast leaves out.
 const WORTH_NESTING: f64 = 0.65;
-/// Weights that take a link this long have a flat exchange if that fits, since it has the fewest bytes and hops. Forecasts cannot tell the
-/// forms apart then, because they let nothing overtake on a link.
-const BULKY_SECONDS: f64 = 0.05;
 /// Replicas go on more machines only if that should cut a step to this share.
 const WORTH_MORE_MACHINES: f64 = 0.95;
 /// Owners get machines of their own unless a step should then take over this many times as long. A forecast goes by the last few

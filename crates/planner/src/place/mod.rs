@@ -32,6 +32,7 @@ use stepwise_graph::{GraphError, Origin};
 use stepwise_program::{Homes, MachineId, Placer, TaskId};
 pub use tables::crowded_share;
 
+pub(crate) use self::shares::MACHINES_FOR_EACH_SPARED;
 use crate::Cluster;
 use crate::flow::Flow;
 use crate::rng::Rng;

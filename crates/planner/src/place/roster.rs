@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use stepwise_graph::{NodeId, Op, TaskKind};
+use stepwise_graph::{NodeId, Op, Pure, TaskKind};
 use stepwise_program::{Choices, Cover, Homes, MachineId, OwnersOn, Precedent, TaskId};
 use stepwise_trace::lag::CRAWLING_LAG;
 
@@ -26,6 +26,8 @@ const WORTH_FEWER_MACHINES: f64 = 0.95;
 const MOST_SHARE_FOR_PAIRS: f64 = 0.57;
 /// For owners on machines of their own, one in this many is set aside.
 const MACHINES_FOR_AN_IDLE_OWNER: usize = 4;
+/// A product that takes this long borrows its machine's idle cores.
+const LEAST_DIVISIBLE_SECONDS: f64 = 1e-3;
 /// A machine that has replicas already counts as this much less late than it is, so that noise moves none.
 pub(super) const FOR_AN_INCUMBENT: f64 = 0.5;
 /// With fewer parameter machines than this, all are given shards unless their hosts stall them far more than the rest.
@@ -166,6 +168,11 @@ impl Placement {
             }
             let tower: &mut Tower = &mut towers[position].2;
             tower.seconds += flow.seconds(id) + flow.costs.instruction_seconds;
+            if matches!(node.op, Op::Pure(Pure::Matmul(_)))
+                && flow.seconds(id) >= LEAST_DIVISIBLE_SECONDS * flow.costs.compute_scale
+            {
+                tower.divisible_seconds += flow.seconds(id);
+            }
             if matches!(node.op, Op::ReplicaSum) {
                 tower.summed_bytes += flow.bytes(id.into()) as f64;
             }

@@ -14,6 +14,7 @@ use crate::equivalence::{odd_costs, random_cluster, seeds};
 use crate::models::{Ranker, adagrad};
 use crate::pipeline::Pipeline;
 use crate::random_graph::Rng;
+use crate::recast::{recast_with, shares};
 use crate::shape::between_hosts;
 use crate::sketch::Sketch;
 use crate::{cluster, plan_with};
@@ -195,6 +196,30 @@ fn a_slow_machine_has_its_sums_first_and_owns_no_weights() {
     assert_eq!(sends(&plan, HOLDER.0).iter().find(|it| model.sums.contains(&it.1)).unwrap().2, MachineId(5));
     let owners = (1..=8).filter(|&machine| sends(&plan, machine).iter().any(|it| it.1 == model.reads[0]));
     assert!(owners.eq([1, 2, 3, 4, 6, 7, 8]));
+}
+
+#[test]
+fn a_slow_machine_hands_towers_to_the_quickest_which_then_sends_no_more_than_an_owner() {
+    let (step, cluster) = (&Model::new(96, 256).step, &cluster(8, 96, 8));
+    let calm =
+        Costs { machine_cores: Some(4), network_bytes_per_second: 60e6, compute_scale: 8.0, ..gigabit() };
+    let speeds = [1.0, 0.8, 0.85, 0.3, 0.8, 0.8, 0.85, 0.8, 0.85, 1.0, 0.8, 0.8, 0.85];
+    let costs =
+        Costs { measures: speeds.map(|speed| Measure { lateness: 0.0, speed }).into(), ..calm.clone() };
+    let even = plan_with(step, cluster, FLAT, &calm).unwrap();
+    let dealt = recast_with(step, cluster, FLAT, &costs, &even);
+    assert_eq!(Vec::from_iter(shares(&dealt.0).into_iter().filter(|it| it.1 != 8)), [(3, 4), (9, 12)]);
+    let sent = |machine| {
+        let sent = dealt.0.machines[&MachineId(machine)].sent_bytes.iter();
+        sent.filter(|it| *it.0 != HOLDER).map(|it| *it.1).sum::<u64>()
+    };
+    assert!(sent(9) < sent(1) * 11 / 10 && sent(3) < sent(1) * 6 / 10, "{:?}", [9, 3, 1].map(sent));
+    let gain = |old: &Plan, new: &Plan, costs| {
+        old.model.forecast(cluster, costs).for_recasts / new.forecast.for_recasts
+    };
+    assert!(gain(&even.0, &dealt.0, &costs) > 1.3);
+    let back = recast_with(step, cluster, FLAT, &calm, &dealt).0;
+    assert!(back.machines == even.0.machines && gain(&dealt.0, &back, &calm) > 1.1);
 }
 
 #[test]

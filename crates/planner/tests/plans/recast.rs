@@ -18,7 +18,7 @@ use crate::{cluster, late, plan_with};
 
 type Planned = (Plan, Vec<Homes>);
 
-fn recast_with(step: &Step, cluster: &Cluster, placer: Placer, costs: &Costs, old: &Planned) -> Planned {
+pub fn recast_with(step: &Step, cluster: &Cluster, placer: Placer, costs: &Costs, old: &Planned) -> Planned {
     let (homes, memory_limit) = (&Vec::from_iter(old.1.iter().cloned().map(Some)), &Default::default());
     let request = Request { step, cluster, homes, standbys: &[], placer, costs, memory_limit };
     recast(&request, &old.0.precedent).inspect(|(plan, homes)| validate(plan, step, cluster, homes)).unwrap()
@@ -28,7 +28,7 @@ fn replicas(plan: &Plan) -> &[TaskId] {
     &plan.precedent.spreads[0].1
 }
 
-fn shares(plan: &Plan) -> BTreeMap<u32, usize> {
+pub fn shares(plan: &Plan) -> BTreeMap<u32, usize> {
     let mut shares = BTreeMap::new();
     replicas(plan).iter().for_each(|task| *shares.entry(task.machine.0).or_default() += 1);
     shares
@@ -75,6 +75,17 @@ fn no_replica_leaves_a_slow_machine_if_its_sum_would_cost_more_or_no_core_is_gai
         let (plan, _) = plan_with(step, cluster, Placer::Wide, &costs).unwrap();
         assert!(shares(&plan).values().all(|&share| share == 8), "{cores} cores");
     }
+}
+
+#[test]
+fn no_replica_leaves_a_slow_machine_if_replicas_are_little_of_a_step() {
+    let (step, cluster) = (&Ranker::FULL.step(), &cluster(80, 400, 8));
+    let moves = |usual_seconds| {
+        let calm = Costs { machine_cores: Some(4), compute_scale: 1000.0, usual_seconds, ..between_hosts() };
+        let costs = with_speeds(|machine| if machine == 20 { 0.5 } else { 1.0 }, &calm);
+        shares(&plan_with(step, cluster, Placer::Wide, &costs).unwrap().0)[&20] < 8
+    };
+    assert_eq!([0.1, 100.0].map(moves), [true, false]);
 }
 
 #[test]

@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use stepwise_program::{MachineId, Place};
 
-use crate::Costs;
 use crate::fan::local_subtrees;
+use crate::{Costs, Measure, quantile};
 
 /// A machine is as good a host as the steadiest of its group, unless it is over this many times as unsteady.
 const TOLERATED_UNSTEADINESS: f64 = 2.0;
+/// Sending takes processor time too, so a machine at less than this speed is spared however few replicas it has.
+const SLOWEST_HOST: f64 = 0.45;
 
 /// An aligned subtree of replicas, and a place where they meet.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -32,13 +34,47 @@ impl Subtree {
     }
 }
 
-/// The places among these that have enough to do without hosting: those that are slow, and those that have taken over a slow one's replicas.
-pub(in crate::lower) fn burdened(members: &[Subtree], costs: &Costs) -> FxHashSet<Place> {
-    let is_slow = |place: Place| costs.measure(place.machine()).speed < 1.0;
-    let (runs, mut seen) =
-        (members.chunk_by(|a, b| a.place == b.place).map(|run| run[0].place), FxHashSet::default());
-    let has_slow = members.iter().any(|it| is_slow(it.place));
-    runs.filter(|&place| has_slow && (!seen.insert(place) || is_slow(place))).collect()
+/// Why a place had better host nothing, the gravest last.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Burden {
+    #[default]
+    None,
+    /// It is slow, but has so few replicas that it has time to spare.
+    Slow,
+    /// It ends its replicas well after the others, or is too slow even to fill its link.
+    Late,
+    /// It has taken over a slow one's replicas, and sends a further sum for them.
+    FurtherSum,
+}
+
+/// There are none unless some place is slow.
+fn burdens(members: &[Subtree], costs: &Costs) -> FxHashMap<Place, Burden> {
+    let measure = |place: Place| costs.measure(place.machine());
+    if !members.iter().any(|it| measure(it.place).is_slow()) {
+        return FxHashMap::default();
+    }
+    let mut shares = FxHashMap::<Place, (f64, usize)>::default();
+    for Subtree { replicas, place } in members {
+        let share = shares.entry(*place).or_default();
+        *share = (share.0 + replicas.len() as f64, share.1 + 1);
+    }
+    let median = |values: Vec<f64>| quantile(values, 0.5).expect("there are members");
+    let usual_replicas = median(shares.values().map(|it| it.0).collect());
+    let usual_pace = median(shares.iter().map(|(&place, it)| measure(place).speed / it.0).collect());
+    let burden = |(place, (replicas, sums)): (Place, (f64, usize))| match measure(place) {
+        _ if replicas > usual_replicas && sums > 1 => Burden::FurtherSum,
+        Measure { speed, .. } if speed < SLOWEST_HOST || Measure::is_slower(speed / replicas, usual_pace) => {
+            Burden::Late
+        }
+        measure if measure.is_slow() => Burden::Slow,
+        _ => Burden::None,
+    };
+    shares.into_iter().map(|share| (share.0, burden(share))).collect()
+}
+
+/// How many of these places have enough to do without hosting.
+pub(in crate::lower) fn count_burdened(members: &[Subtree], costs: &Costs) -> usize {
+    burdens(members, costs).into_values().filter(|&burden| burden >= Burden::Late).count()
 }
 
 /// How many parts of one level each place has.
@@ -59,17 +95,22 @@ pub(super) fn appoint(members: &[Subtree], sets: usize, loads: &mut Loads, costs
         let replica = end - 1 - (2 * set + 1) * (end - start) / (2 * sets);
         runs.partition_point(|run| run.replicas.start <= replica) - 1
     };
-    let burdened = burdened(members, costs);
+    let burdens = burdens(members, costs);
     let rank = |at: usize, loads: &Loads| {
         let place = runs[at].place;
-        (loads.get(&place).copied().unwrap_or(0), burdened.contains(&place), unsteadiness(at) > tolerated)
+        (
+            loads.get(&place).copied().unwrap_or(0),
+            burdens.get(&place).copied().unwrap_or_default(),
+            unsteadiness(at) > tolerated,
+        )
     };
     let take = |at: usize, loads: &mut Loads| {
         *loads.entry(runs[at].place).or_default() += 1;
         runs[at].place
     };
-    let fixed =
-        (0..sets).map(position).map(|at| (rank(at, loads) == (0, false, false)).then(|| take(at, loads)));
+    let fixed = (0..sets)
+        .map(position)
+        .map(|at| (rank(at, loads) == (0, Burden::None, false)).then(|| take(at, loads)));
     let fixed = Vec::from_iter(fixed);
     let mut substitute = |wanted: usize| {
         let at = (0..runs.len()).min_by_key(|&at| (rank(at, loads), at.abs_diff(wanted)));

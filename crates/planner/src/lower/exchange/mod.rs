@@ -29,7 +29,7 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 
 pub(super) use self::helpers::{Load, pooling_saves_bytes};
-pub(super) use self::hosts::{Subtree, burdened};
+pub(super) use self::hosts::{Subtree, count_burdened};
 pub(super) use self::routes::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Junction, Lane, count, sizes};
 pub(super) use self::rows::Exchanges;
 pub(crate) use self::shape::Breadth;

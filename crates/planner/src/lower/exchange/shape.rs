@@ -9,6 +9,7 @@ use super::hosts::Subtree;
 use super::tree::{Ends, Level, Shape};
 use crate::Costs;
 use crate::fan::{Fan, aligned_groups};
+use crate::place::MACHINES_FOR_EACH_SPARED;
 
 /// Beyond this there are relays whatever a hop costs, so that no machine's connections grow with the cluster.
 pub(in crate::lower) const MOST_PEERS: usize = 128;
@@ -129,9 +130,10 @@ impl Shape {
     /// A machine that is late with its gradients would otherwise have as many bytes of weights to send after them.
     pub fn sparing(self, spared: usize, machines: usize) -> Self {
         match self.ends {
-            Ends::Among(count) if self.levels.is_empty() => {
-                Self { ends: Ends::Among(count.min(machines - spared.min(machines / 3))), ..self }
-            }
+            Ends::Among(count) if self.levels.is_empty() => Self {
+                ends: Ends::Among(count.min(machines - spared.min(machines / MACHINES_FOR_EACH_SPARED))),
+                ..self
+            },
             _ => self,
         }
     }

@@ -23,7 +23,7 @@ pub(crate) use self::ownable::Ownable;
 use self::stripes::Stripes;
 use self::tables::Table;
 use super::Lowering;
-use super::exchange::{Breadth, Shape, Subtree, Tree, burdened};
+use super::exchange::{Breadth, Shape, Subtree, Tree, count_burdened};
 use crate::net::{Size, WireId, Wires, Work};
 
 /// The owners of the plan that is being lowered.
@@ -138,7 +138,7 @@ impl Lowering<'_> {
                 }
                 OwnersOn::Replicas if self.choices.owners.is_some() => shape,
                 OwnersOn::Replicas => {
-                    shape.sparing(burdened(&leaves, self.flow.costs).len(), family.machines())
+                    shape.sparing(count_burdened(&leaves, self.flow.costs), family.machines())
                 }
             }
         };
