@@ -51,6 +51,22 @@ def test_backups_are_reported_as_shares_of_steps_and_of_results():
     assert backups([]) == {}
 
 
+def test_a_run_that_a_time_limit_ends_prints_its_figures_and_drops_its_workspace(cluster):
+    command = [Path(sys.executable).with_name("stepwise"), "bench", "larkspur", "--shard-mb=0.5", "--json"]
+    with sw.connect(cluster.address, "watcher") as session:
+
+        def steps() -> dict[str, int]:
+            return {it["name"]: it["step"] for it in session.status()["workspaces"]}
+
+        before = steps().keys()
+        with subprocess.Popen([*command, f"--connect={cluster.address}"], stdout=subprocess.PIPE) as run:
+            eventually(lambda: any(step > 50 for name, step in steps().items() if name not in before))
+            run.terminate()
+            found = json.loads(run.communicate()[0].splitlines()[-1])
+        assert run.returncode == 130 and steps().keys() == before
+    assert found["cut_short"] and found["steps"] > 30 and found["steps_per_minute"] > 0
+
+
 def test_the_command_starts_its_own_cluster_and_reports_every_figure():
     command = [Path(sys.executable).with_name("stepwise"), "bench", "larkspur", *SMALL]
     output = subprocess.check_output([*command, "--parameter-tasks=4", "--compute-tasks=20"], text=True)

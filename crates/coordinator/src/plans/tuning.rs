@@ -33,6 +33,8 @@ const TRIAL_WINDOWS: u32 = 4;
 const TRIAL_MARGIN: f64 = 1.05;
 /// A recast must promise only this share of the gain that a search must, since its forecast errs in the same ways as the old one.
 const GAIN_OF_A_RECAST: f64 = 0.4;
+/// But a change of plan costs most of a step, and machines keep their speeds for about ten steps this long. So those need all of it.
+const LONG_STEP_SECONDS: f64 = 4.0;
 /// A step's machines are compared with their measures for this long after it last committed.
 const IN_USE_FOR: Duration = Duration::from_secs(1);
 
@@ -176,7 +178,8 @@ impl Tuning {
     }
 
     pub fn is_worth_a_change(&self, cx: &Context, old: f64, new: f64, is_recast: bool) -> bool {
-        let factor = if is_recast { GAIN_OF_A_RECAST } else { f64::from(1 << self.failed_trials.min(4)) };
+        let of_a_recast = (old / LONG_STEP_SECONDS).clamp(GAIN_OF_A_RECAST, 1.0);
+        let factor = if is_recast { of_a_recast } else { f64::from(1 << self.failed_trials.min(4)) };
         let gain = f64::from(cx.settings.least_gain_percent) / 100.0 * factor;
         new * (1.0 + gain) < old
     }

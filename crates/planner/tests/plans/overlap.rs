@@ -200,20 +200,20 @@ fn a_slow_machine_has_its_sums_first_and_owns_no_weights() {
 
 #[test]
 fn a_slow_machine_hands_towers_to_the_quickest_which_then_sends_no_more_than_an_owner() {
-    let (step, cluster) = (&Model::new(96, 256).step, &cluster(8, 96, 8));
+    let (step, cluster) = (&Model::new(96, 8).step, &cluster(8, 96, 8));
     let calm =
-        Costs { machine_cores: Some(4), network_bytes_per_second: 60e6, compute_scale: 8.0, ..gigabit() };
-    let speeds = [1.0, 0.8, 0.85, 0.3, 0.8, 0.8, 0.85, 0.8, 0.85, 1.0, 0.8, 0.8, 0.85];
+        Costs { machine_cores: Some(4), network_bytes_per_second: 60e6, compute_scale: 128.0, ..gigabit() };
+    let speeds = [1.0, 0.8, 0.85, 0.8, 0.8, 0.4, 0.85, 0.8, 0.85, 1.0, 0.8, 0.8, 0.85];
     let costs =
         Costs { measures: speeds.map(|speed| Measure { lateness: 0.0, speed }).into(), ..calm.clone() };
     let even = plan_with(step, cluster, FLAT, &calm).unwrap();
     let dealt = recast_with(step, cluster, FLAT, &costs, &even);
-    assert_eq!(Vec::from_iter(shares(&dealt.0).into_iter().filter(|it| it.1 != 8)), [(3, 4), (9, 12)]);
+    assert_eq!(Vec::from_iter(shares(&dealt.0).into_iter().filter(|it| it.1 != 8)), [(5, 4), (9, 12)]);
     let sent = |machine| {
         let sent = dealt.0.machines[&MachineId(machine)].sent_bytes.iter();
         sent.filter(|it| *it.0 != HOLDER).map(|it| *it.1).sum::<u64>()
     };
-    assert!(sent(9) < sent(1) * 11 / 10 && sent(3) < sent(1) * 6 / 10, "{:?}", [9, 3, 1].map(sent));
+    assert!(sent(9) < sent(1) * 11 / 10 && sent(5) < sent(1) * 6 / 10, "{:?}", [9, 5, 1].map(sent));
     let gain = |old: &Plan, new: &Plan, costs| {
         old.model.forecast(cluster, costs).for_recasts / new.forecast.for_recasts
     };
