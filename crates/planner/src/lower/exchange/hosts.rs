@@ -12,6 +12,8 @@ use crate::{Costs, Measure, quantile};
 const TOLERATED_UNSTEADINESS: f64 = 2.0;
 /// Sending takes processor time too, so a machine at less than this speed is spared however few replicas it has.
 const SLOWEST_HOST: f64 = 0.45;
+/// Beside a step this long, new connections take no time.
+const LONG_STEP_SECONDS: f64 = 0.25;
 
 /// An aligned subtree of replicas, and a place where they meet.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -43,14 +45,14 @@ enum Burden {
     Slow,
     /// It ends its replicas well after the others, or is too slow even to fill its link.
     Late,
-    /// It has taken over a slow one's replicas, and sends a further sum for them.
+    /// It has taken over a slow or lost one's replicas, and sends a further sum for them.
     FurtherSum,
 }
 
-/// There are none unless some place is slow.
+/// In a short step there are none unless some place is slow, since other hosts would need new connections.
 fn burdens(members: &[Subtree], costs: &Costs) -> FxHashMap<Place, Burden> {
     let measure = |place: Place| costs.measure(place.machine());
-    if !members.iter().any(|it| measure(it.place).is_slow()) {
+    if costs.usual_seconds < LONG_STEP_SECONDS && !members.iter().any(|it| measure(it.place).is_slow()) {
         return FxHashMap::default();
     }
     let mut shares = FxHashMap::<Place, (f64, usize)>::default();
