@@ -203,6 +203,10 @@ Release builds took turns on 32 quiet cores, with default plans, in runs of 4 to
 
 With frozen agents the job keeps 74 to 80% of its calm rate, where 85% is wanted. The freezes' ratio was under 2 in one run of three. The last row lost in every turn, and its cause is not known.
 
+## With spare owners, and shares by speed
+
+**The questions for 60 machines.** What do owners' spares, quicker recasts and moving a stalled holder's shards each gain? Does any compute machine's death still end an epoch? And for `dlrm`, what do shares by speed and grants gain?
+
 ## How a trace makes the table
 
 **Problem.** The first tables came from a script that knew the main job: it looked for `matmul` and `keep`. And a trace gave up after 10 s, so with 8 steps of `dlrm` in flight it ended before any traced step had run its towers.
