@@ -120,9 +120,33 @@ def test_steps_and_saves_go_on_beside_a_frozen_machine_and_it_wakes_to_the_same_
             job.until(
                 lambda: not all(task["up"] for task in job.machine(victim)["tasks"]) or "agent" not in roles
             )
-        # Pairs leave one of the machines idle, since the root has no twin.
+        # Pairs may leave one of the machines idle.
         job.until(lambda: (it := job.machine(victim))["up"] and (it["in_use"] or cover == "pairs"))
         job.run(100)
+        assert job.workspace()["epoch"] == epoch
+
+
+@pytest.mark.parametrize("form", ["flat", "nested"])
+def test_owners_freeze_and_die_in_turn_and_no_epoch_ends(form):
+    with training(form=form, cover="backups", owners=4) as job:
+        job.covered_machine()
+        epoch, machines = (
+            job.workspace()["epoch"],
+            sorted({it.machine for it in job.cluster.nodes("compute")}),
+        )
+        for victim in machines:
+            with frozen(job.processes(victim)):
+                job.run(3 * IN_FLIGHT)
+            job.run(3 * IN_FLIGHT)
+        for victim in machines[:3]:
+            plans = job.session.status()["load"]["plans"]
+            for pid in job.processes(victim):
+                with contextlib.suppress(ProcessLookupError):
+                    signals.send(pid, SIGKILL)
+            job.until(
+                lambda it=plans: job.session.status()["load"]["plans"] > it and job.workspace()["plans"] == 1
+            )
+            job.run(100)
         assert job.workspace()["epoch"] == epoch
 
 

@@ -108,8 +108,10 @@ fn search_for_plan(request: &Request, borne_lag: f64) -> Result<(Plan, Vec<Homes
         Some(Exchange { machines: None, .. }) => place::shunned_holders(&flow, &cluster, request.homes),
         _ => Default::default(),
     };
+    let cover = request.placer.exchange().and_then(|it| it.cover).unwrap_or_default();
     let search = |placer, is_cautious| {
-        let even = place::place(&flow, &cluster, request.homes, &shunned, borne_lag, placer, is_cautious)?;
+        let even =
+            place::place(&flow, &cluster, request.homes, &shunned, borne_lag, (placer, cover), is_cautious)?;
         drafter.plan(if placer == Placer::Cost { even.with_shares(&flow, &cluster) } else { even }, None)
     };
     // The search knows only roughly what memory a placement takes. If its choice does not fit, a simpler one still may.

@@ -21,6 +21,9 @@ impl Seat {
 const POSITION_BITS: u32 = 24;
 
 impl EdgeId {
+    /// Leads from one host of a [post](MachineId::post) to the registers of another. It is no receive's position.
+    pub const REGISTERS: Self = Self((1 << POSITION_BITS) - 1);
+
     /// The same receive, in the part that has this seat.
     #[inline]
     pub fn at(self, seat: Seat) -> Self {
@@ -43,7 +46,7 @@ impl EdgeId {
 /// One further host of a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backup {
-    /// The machine whose part it repeats.
+    /// The machine whose part it repeats, or a [post](MachineId::post).
     pub part: MachineId,
     /// The machine that has that part as a guest.
     pub host: MachineId,

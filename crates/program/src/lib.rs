@@ -7,6 +7,7 @@ mod deadline;
 mod place;
 mod placer;
 mod plan;
+mod posts;
 mod precedent;
 mod program;
 mod takeover;

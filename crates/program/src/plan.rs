@@ -63,7 +63,7 @@ pub struct Repeats {
     pub backups: Vec<Backup>,
     /// All the machines whose word of having staged a step nobody waits for. Each has a backup or an empty part, and no children.
     ///
-    /// Rule: every instruction of such a part must have run, on one of its hosts, before the other machines can stage the step.
+    /// Rule: every instruction of such a part, and of a post, must have run, on one of its hosts, before the other machines can stage the step.
     pub excused: BTreeSet<MachineId>,
     /// For each receive of the agent's program, the part that sends it.
     pub senders: Vec<MachineId>,

@@ -120,6 +120,11 @@ impl Coordinator {
             Report::BackupFailed(key, part, failure) => {
                 self.visit(key.workspace, |workspace, _| workspace.note_failure(key, part, machine, failure));
             }
+            Report::LacksRegisters(key, post) => {
+                self.visit(key.workspace, |workspace, _| {
+                    workspace.note_lack_of_registers(key, post, machine)
+                });
+            }
             Report::Disagreed(it) => {
                 self.visit(it.key.workspace, |workspace, cx| workspace.note_disagreement(cx, it))
             }

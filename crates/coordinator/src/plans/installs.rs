@@ -211,16 +211,16 @@ impl PlanEntry {
     }
 }
 
-/// The machines that keep something between steps, for their own parts or for guests, and that have no shard.
+/// The machines that keep something between steps, for their own parts or for their posts, and that have no shard.
 fn owners(plan: &Plan) -> Vec<MachineId> {
-    let does = |part: &MachinePlan, is_it: fn(&Action) -> bool| {
-        let parts = part.repeats.guests.values().chain([part]);
+    let does = |(machine, part): (&MachineId, &Arc<MachinePlan>), is_it: fn(&Action) -> bool| {
+        let parts = part.repeats.guests.get(&machine.post()).into_iter().chain([&**part]);
         let mut programs = parts.flat_map(|part| part.tasks.values().chain([&part.agent]));
         programs.any(|program| program.instructions.iter().any(|it| is_it(&it.action)))
     };
     let owns =
         |part| does(part, |it| matches!(it, Action::Keep(_))) && !does(part, |it| it.shard().is_some());
-    plan.machines.iter().filter(|(_, part)| owns(part)).map(|(&machine, _)| machine).collect()
+    plan.machines.iter().filter(|&part| owns(part)).map(|(&machine, _)| machine).collect()
 }
 
 impl Plans {

@@ -55,7 +55,7 @@ impl PlanEntry {
             tracing::info!(machines = patch.rewritten.len(), "patched a plan for its shards' new holders");
             layout.plan.description += "\nSince then, it has been patched for its shards' new holders.";
         }
-        for &Takeover { lost, heir, .. } in &patch.takeovers {
+        for &Takeover { lost, heir, .. } in patch.takeovers.iter().filter(|it| !it.lost.is_post()) {
             let [lost, heir] = [lost, heir].map(|machine| &cx.ledger.machines[machine.index()].name);
             tracing::info!(lost, heir, "patched a plan");
             layout.plan.description += &format!("\nSince then, {heir} has taken over the work of {lost}.");

@@ -12,7 +12,7 @@ use stepwise_program::MachineId;
 #[derive(Clone, Debug, Default)]
 pub struct Redundancy {
     excused: BTreeSet<MachineId>,
-    /// The machines that can run each part that has a backup, its own among them.
+    /// The machines that can run each part that has a backup, its own among them unless it is a post.
     hosts: BTreeMap<MachineId, Vec<MachineId>>,
 }
 
@@ -42,14 +42,15 @@ impl Redundancy {
         let repeats = &plan.machines[&plan.root].repeats;
         let mut hosts = BTreeMap::new();
         for backup in &repeats.backups {
-            hosts.entry(backup.part).or_insert_with(|| vec![backup.part]).push(backup.host);
+            let own = || Vec::from_iter(Some(backup.part).filter(|part| !part.is_post()));
+            hosts.entry(backup.part).or_insert_with(own).push(backup.host);
         }
         assert!(!repeats.excused.contains(&plan.root), "the root reports every step");
         Self { excused: repeats.excused.clone(), hosts }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.excused.is_empty()
+        self.hosts.is_empty()
     }
 
     /// Each machine that has a backup, with each of those.
@@ -75,7 +76,7 @@ impl Redundancy {
     pub(super) fn waits_for(&self, machine: MachineId, is_missing: impl Fn(MachineId) -> bool) -> bool {
         let is_bare = |hosts: &Vec<MachineId>| hosts.iter().all(|&host| is_missing(host));
         if self.excuses(machine) {
-            self.hosts.get(&machine).is_some_and(is_bare)
+            [machine, machine.post()].iter().any(|part| self.hosts.get(part).is_some_and(is_bare))
         } else {
             is_missing(machine)
         }

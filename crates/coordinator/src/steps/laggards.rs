@@ -35,6 +35,15 @@ impl Attempt {
 }
 
 impl Steps {
+    /// Notes that one host of a post cannot run an attempt. If no other can, a new epoch starts again from the shards.
+    pub fn note_lack_of_registers(&mut self, key: StepKey, post: MachineId, host: MachineId) {
+        let Some(attempt) = self.attempt_mut(key).filter(|attempt| attempt.outcome.is_none()) else { return };
+        attempt.gaps.failures.insert((post, host));
+        if !attempt.route.redundancy.spans(&attempt.gaps) {
+            self.break_epoch("no host of an owner has its rows");
+        }
+    }
+
     /// Notes that a part has failed on one machine.
     ///
     /// An operation that refuses its inputs does so everywhere. But a shortage, or a file that is out of reach, is that machine's own.

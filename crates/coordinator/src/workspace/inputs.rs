@@ -275,6 +275,10 @@ impl Workspace {
         self.steps.note_failure(attempt, part, host, failure);
     }
 
+    pub fn note_lack_of_registers(&mut self, attempt: StepKey, post: MachineId, host: MachineId) {
+        self.steps.note_lack_of_registers(attempt, post, host);
+    }
+
     pub fn note_tallies(&mut self, tallies: &[Tally]) {
         self.monitor.note_tallies(tallies);
     }

@@ -31,13 +31,18 @@ pub(crate) fn choose_hosts(
     let (costs, is_always_awake) = (flow.costs, cover == Cover::Pairs);
     let unsteadiness = |machine: &MachineId| costs.unsteadiness(*machine).to_bits();
     let (bound, mut free): (Vec<_>, Vec<_>) = parts.keys().copied().partition(|it| parts[it].is_bound);
+    // All that such a machine does goes to its post.
+    free.retain(|it| !(parts[it].owns && parts[it].tasks.is_empty()));
     free.sort_by_key(unsteadiness);
 
+    let is_late = |machine: &MachineId| costs.measure(*machine).is_late();
     let computing = cluster.tasks.iter().filter(|task| task.spec.kind == TaskKind::Compute && !task.spare);
     let computing = BTreeSet::from_iter(computing.map(|task| task.id.machine));
-    let mut hosts = Vec::from_iter(computing.into_iter().filter(|&it| !costs.measure(it).is_late()));
+    let mut hosts = Vec::from_iter(computing.into_iter().filter(|it| parts.contains_key(it) || !is_late(it)));
     // A guest would hold up the chain on a machine that owns rows.
-    hosts.sort_by_key(|host| (parts.get(host).map(|part| part.is_bound), unsteadiness(host)));
+    hosts.sort_by_key(|host| {
+        (parts.get(host).map(|part| (is_late(host), part.is_bound || part.owns)), unsteadiness(host))
+    });
     let idle = hosts.partition_point(|host| !parts.contains_key(host));
     let busy = hosts[idle..].iter().filter(|host| !parts[host].tasks.is_empty()).count();
     let most_idle = most_machines.saturating_sub(busy).min(idle);
@@ -64,8 +69,12 @@ pub(crate) fn choose_hosts(
         let former = kept.iter().filter(|it| it.part == part && hosts.contains(&it.host));
         !seat(part, former.map(|it| it.host).collect(), &mut hosts)
     });
-    for part in uncovered {
-        seat(part, peers.nearest_first(part, &hosts), &mut hosts);
+    uncovered.retain(|&part| !seat(part, peers.nearest_first(part, &hosts), &mut hosts));
+    // The only host that is left for a part may be its own machine, which can take another's guest.
+    for part in uncovered.into_iter().filter(|part| hosts.contains(part)) {
+        let can_swap = |it: &&mut Backup| chooser.suits(part, it.part) && chooser.suits(it.host, part);
+        let host = backups.iter_mut().rfind(can_swap).map(|it| std::mem::replace(&mut it.host, part));
+        backups.extend(host.map(|host| Backup { part, host, is_always_awake }));
     }
     backups.sort_by_key(|backup| backup.part);
     backups

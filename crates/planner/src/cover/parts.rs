@@ -6,7 +6,7 @@ use stepwise_graph::ops::ReadBatch;
 use stepwise_graph::{NodeId, Pure};
 use stepwise_program::{Action, Backup, MachineId, Place};
 
-use crate::net::{Net, Size, WireId, Wires, Work};
+use crate::net::{Dispatch, Net, Size, WireId, Wires, Work};
 
 /// A reader holds the window that it is in and the next, and its pages and footers are taken to be as large as both.
 const WINDOWS_OF_A_READER: u64 = 4;
@@ -16,8 +16,10 @@ pub(crate) struct Parts(pub BTreeMap<MachineId, Part>);
 
 #[derive(Default)]
 pub(crate) struct Part {
-    /// Whether it keeps something between steps, or does what no other machine can or may.
+    /// Whether it holds shards, or does what no other machine can or may.
     pub is_bound: bool,
+    /// Whether it has registers. Only a post can have those on two machines.
+    pub owns: bool,
     /// By index.
     pub tasks: BTreeMap<u16, TaskPart>,
 }
@@ -36,6 +38,7 @@ pub(crate) fn find_parts(net: &Net, root: MachineId, asked_for: bool) -> Parts {
     for work in &net.work {
         let part = parts.entry(work.place.machine()).or_default();
         part.is_bound |= is_bound(work, asked_for);
+        part.owns |= is_keep(work);
         if let Place::Task(task) = work.place {
             let task = part.tasks.entry(task.index).or_default();
             task.nodes.extend(work.action.as_ref().map(|_| work.node));
@@ -58,6 +61,10 @@ pub(crate) fn tie_loose_ends(net: &mut Net, backups: &[Backup], root: MachineId)
     net.work.len() > before
 }
 
+fn is_keep(work: &Work) -> bool {
+    matches!(work.action, Some(Action::Keep(_)))
+}
+
 fn is_bound(work: &Work, may_download_twice: bool) -> bool {
     match &work.action {
         // Any machine may be given a replica, and so has to have its files.
@@ -65,9 +72,8 @@ fn is_bound(work: &Work, may_download_twice: bool) -> bool {
             read.dataset.folder.starts_with("s3://") && !may_download_twice
         }
         Some(Action::Compute(pure)) if !pure.is_repeatable() => true,
-        Some(Action::Recall { .. } | Action::Preview { .. } | Action::Feed(_) | Action::ReadUpload(_)) => {
-            true
-        }
+        Some(Action::Preview { .. } | Action::Feed(_) | Action::ReadUpload(_)) => true,
+        Some(Action::Keep(_)) => false,
         // What gives nothing is done for its effect.
         Some(action) => action.shard().is_some() || work.outputs.is_empty(),
         None => work.mirror_hop.is_some(),
@@ -75,10 +81,14 @@ fn is_bound(work: &Work, may_download_twice: bool) -> bool {
 }
 
 /// For each place, an output of all the work there that no transfer to another machine is sure to wait for, such as a check.
+///
+/// Rule: all that a post keeps is among them, so that a step commits only after some host has sent its registers to the others.
 fn loose_ends(net: &Net) -> BTreeMap<Place, Wires> {
     let (mut is_awaited, mut ends) = (vec![false; net.wires.len()], BTreeMap::<_, Wires>::new());
     for work in net.work.iter().rev() {
-        if !work.outputs().any(|wire| is_awaited[wire.index()]) {
+        if is_keep(work) {
+            ends.entry(work.place).or_default().extend(work.needs());
+        } else if !work.outputs().any(|wire| is_awaited[wire.index()]) {
             ends.entry(work.place).or_default().extend(work.outputs().next());
         }
         let is_choice = matches!(work.action, Some(Action::Compute(Pure::Choose(_))));
@@ -100,6 +110,8 @@ fn report_to_root(net: &mut Net, loose_ends: BTreeMap<Place, Wires>, root: Machi
     }
     for (machine, after) in on_agents {
         let token = signal(net, Place::Agent(machine), after);
+        // It must not overtake a post's registers, which trail.
+        net.set_dispatch(token, if machine.is_post() { Dispatch::Trailing } else { Dispatch::Early });
         carry(net, token, root);
     }
 }

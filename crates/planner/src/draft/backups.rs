@@ -54,8 +54,9 @@ impl Drafter<'_> {
         if is_open && !(has_stalls && draft.model().is_quicker_with(&backups, self.cluster, costs)) {
             return uncovered(draft);
         }
-        if cover::tie_loose_ends(&mut draft.net, &backups, placement.root) {
-            draft = self.arrange(placed, draft.choices, draft.net)?;
+        // A draft with posts is lowered again.
+        if !draft.may_have_posts() && cover::tie_loose_ends(&mut draft.net, &backups, placement.root) {
+            draft = self.arrange(placed, (draft.choices, draft.holders), draft.net)?;
         }
         cover::count_guests(&backups, self.cluster, placement, &mut draft.fit);
         Ok(Draft { choices: Choices { cover, ..draft.choices }, backups, ..draft })

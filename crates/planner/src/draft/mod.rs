@@ -1,11 +1,14 @@
 //! From a placement to a plan: chooses the form of its exchange, and writes out its programs.
 
 mod backups;
+mod posts;
 mod search;
+
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashSet;
 use stepwise_graph::GraphError;
-use stepwise_program::{Backup, Choices, Homes, Standbys};
+use stepwise_program::{Backup, Choices, Homes, MachineId, Standbys};
 
 use crate::flow::Flow;
 use crate::links::Links;
@@ -43,6 +46,7 @@ struct Placed {
 /// One form of exchange, worked out in full.
 struct Draft {
     choices: Choices,
+    holders: Holders,
     net: Net,
     messages: Vec<Message>,
     /// The positions of the net's work, the most urgent first.
@@ -113,19 +117,17 @@ impl<'a> Drafter<'a> {
             let forecast = precedent.map_or_else(|| model.forecast(self.cluster, costs), Forecast::inherited);
             (model, forecast)
         };
-        let (Placed { placement, standbys, ownable }, Draft { choices, net, messages, order, backups, .. }) =
-            (placed, &draft);
+        let Draft { choices, net, messages, backups, .. } = &draft;
         let (((model, forecast), traffic), machines) = self.threads.join(
             || self.threads.join(|| judged.unwrap_or_else(judge), || Traffic::new(flow, net, messages)),
             || {
-                partition::machine_plans(
-                    (net, messages, order),
-                    (placement.root, backups),
-                    self.links,
-                    self.threads,
-                )
+                let with_posts = self.with_posts(&placed, &draft)?;
+                let Draft { net, messages, order, backups, .. } = with_posts.as_ref().unwrap_or(&draft);
+                let hosts = (placed.placement.root, &backups[..]);
+                Ok(partition::machine_plans((net, messages, order), hosts, self.links, self.threads))
             },
         );
+        let (Placed { placement, standbys, ownable }, machines) = (placed, machines?);
         let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
         let report = explain::Report { flow, cluster: self.cluster, placement: &placement };
         let plan = Plan {
@@ -162,28 +164,43 @@ impl<'a> Drafter<'a> {
     }
 
     fn draft_with(&self, placed: &Placed, choices: Choices, holders: Holders) -> Result<Draft, GraphError> {
+        self.arrange(placed, (choices, holders), self.lower(placed, (choices, holders), &BTreeSet::new())?)
+    }
+
+    /// What any of the `homes` does as an owner or a relay goes to its post.
+    fn lower(
+        &self,
+        placed: &Placed,
+        (choices, holders): (Choices, Holders),
+        homes: &BTreeSet<MachineId>,
+    ) -> Result<Net, GraphError> {
         let (&Self { flow, cluster, links, .. }, costs) = (self, self.request.costs);
         let net = lower::lower(
             flow,
             cluster,
             (&placed.placement, &placed.standbys),
-            &placed.ownable,
+            (&placed.ownable, homes),
             (choices, holders),
             self.request.memory_limit,
         );
         let net = partition::insert_transfers(net, links, costs);
         let net = partition::mirror_writes(net, &placed.standbys, links, costs);
         partition::check_stages(flow, &net)?;
-        self.arrange(placed, choices, net)
+        Ok(net)
     }
 
     /// Orders a net's work and bundles its moves.
-    fn arrange(&self, placed: &Placed, choices: Choices, net: Net) -> Result<Draft, GraphError> {
+    fn arrange(
+        &self,
+        placed: &Placed,
+        (choices, holders): (Choices, Holders),
+        net: Net,
+    ) -> Result<Draft, GraphError> {
         let (&Self { flow, cluster, .. }, costs) = (self, self.request.costs);
         let timetable = Timetable::of(&net, costs);
         let fit = || memory::order_that_fits(flow, cluster, &placed.placement, &net, timetable.order.clone());
         let (fit, messages) = self.threads.join(fit, || partition::bundle(&net, &timetable));
         let (order, fit) = fit?;
-        Ok(Draft { choices, net, messages, order, fit, backups: Vec::new() })
+        Ok(Draft { choices, holders, net, messages, order, fit, backups: Vec::new() })
     }
 }

@@ -13,6 +13,7 @@ mod split;
 mod tokens;
 mod variables;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bags::Pools;
@@ -50,7 +51,7 @@ pub(crate) fn lower(
     flow: &Flow,
     cluster: &Cluster,
     (placement, standbys): (&Placement, &[Standbys]),
-    ownable: &Ownable,
+    (ownable, homes): (&Ownable, &BTreeSet<MachineId>),
     (choices, holders): (Choices, Holders),
     limit: &MemoryLimit,
 ) -> Net {
@@ -85,7 +86,7 @@ pub(crate) fn lower(
     let (first, rest): (Vec<_>, Vec<_>) = nodes.partition(|&id| has_owners && ownable.leads_to_ids(id));
     first.into_iter().for_each(|id| lowering.lower_node(id));
     if has_owners {
-        lowering.appoint_owners(ownable);
+        lowering.appoint_owners(ownable, homes);
     }
     rest.into_iter().for_each(|id| lowering.lower_node(id));
     lowering.gate.clear();

@@ -8,7 +8,7 @@ use stepwise_program::{Action, Backup, MachineId, MachinePlan, Place, Repeats};
 /// The machines that have a backup, and those that have nothing but guests.
 pub(super) fn excused(backups: &[Backup], has_work: impl Fn(MachineId) -> bool) -> BTreeSet<MachineId> {
     let idle = backups.iter().map(|backup| backup.host).filter(|&host| !has_work(host));
-    idle.chain(backups.iter().map(|backup| backup.part)).collect()
+    idle.chain(backups.iter().map(|backup| backup.part).filter(|part| !part.is_post())).collect()
 }
 
 /// Gives each host a copy of its guest's part, and links it to all who send to that part or hear from it.
@@ -27,9 +27,11 @@ pub(super) fn seat_guests(
         let repeats = Repeats { senders: senders[&part].clone(), ..Repeats::default() };
         guests.push((host, part, MachinePlan { repeats, ..machines[&part].clone() }));
         let hosts = |&peer: &MachineId| table.backups_of(peer).map(|it| it.host).chain([peer]);
-        let others = machines[&part].peers.iter().flat_map(hosts).filter(|&other| other != host);
+        let peers = machines[&part].peers.iter().chain(part.is_post().then_some(&part));
+        let others = peers.flat_map(hosts).filter(|&other| other != host);
         links.extend(others.flat_map(|other| [(host, other), (other, host)]));
     }
+    machines.retain(|part, _| !part.is_post());
     for (machine, part) in machines.iter_mut() {
         assert!(
             part.children.is_empty() || !table.excused.contains(machine),
@@ -38,6 +40,7 @@ pub(super) fn seat_guests(
         part.repeats = Repeats { senders: senders.remove(machine).unwrap_or_default(), ..table.clone() };
         let linked = links.range((*machine, MachineId(0))..=(*machine, MachineId(u32::MAX)));
         part.peers.extend(linked.map(|&(_, peer)| peer));
+        part.peers.retain(|peer| !peer.is_post());
         part.peers.sort_unstable();
         part.peers.dedup();
     }
@@ -52,7 +55,9 @@ pub(crate) fn refresh_senders(
     edited: &BTreeSet<MachineId>,
     table: &Repeats,
 ) {
-    let mut senders = senders(machines.iter().map(|(&machine, part)| (machine, &**part)));
+    let posts = machines.iter().filter_map(|(home, part)| part.repeats.guests.get_key_value(&home.post()));
+    let parts = machines.iter().map(|(machine, part)| (machine, &**part)).chain(posts);
+    let mut senders = senders(parts.map(|(&id, part)| (id, part)));
     for (machine, part) in machines.iter_mut().filter(|(machine, _)| edited.contains(machine)) {
         let repeats = &mut Arc::make_mut(part).repeats;
         repeats.senders = senders.remove(machine).unwrap_or_default();

@@ -51,9 +51,9 @@ pub(crate) fn machine_plans(
             Place::Task(task) => drop(machine.tasks.insert(task.index, program)),
         }
     }
-    for message in messages.iter().filter(|message| message.from.machine() != message.to.machine()) {
-        let sender = machines.entry(message.from.machine()).or_default();
-        *sender.sent_bytes.entry(message.to.machine()).or_default() += message.bytes;
+    for message in messages.iter().filter(|it| it.from.machine().home() != it.to.machine().home()) {
+        let sender = machines.entry(message.from.machine().home()).or_default();
+        *sender.sent_bytes.entry(message.to.machine().home()).or_default() += message.bytes;
     }
     let mut pairs: BTreeSet<_> =
         messages.iter().map(|message| (message.from.machine(), message.to.machine())).collect();
@@ -62,8 +62,11 @@ pub(crate) fn machine_plans(
     let writers: BTreeSet<_> = writes.map(|work| work.place.machine()).collect();
     let uses = net.work.iter().filter(|work| work.action.as_ref().and_then(Action::shard).is_some());
     let holders: BTreeSet<_> = uses.map(|work| work.place.machine()).collect();
-    let excused = guests::excused(backups, |machine| machines.contains_key(&machine));
-    let mut members = Vec::from_iter(machines.keys().copied().filter(|machine| !excused.contains(machine)));
+    let has_work =
+        |machine| machines.get(&machine).is_some_and(|part| part.agent.slots > 0 || !part.tasks.is_empty());
+    let excused = guests::excused(backups, |machine| machine == root || has_work(machine));
+    let mut members =
+        Vec::from_iter(machines.keys().copied().filter(|it| !it.is_post() && !excused.contains(it)));
     members.sort_by_key(|machine| (!writers.contains(machine), !holders.contains(machine)));
     let counts = [holders.len(), members.len()];
     members.extend(&excused);

@@ -136,15 +136,8 @@ impl Heir {
 
     pub fn take_over(self, left: MachineId, plan: &mut Plan) -> Takeover {
         let takeover = Takeover::new(left, self.machine, &plan.machines);
-        let mut lost = Arc::unwrap_or_clone(plan.machines.remove(&left).expect("it was in the plan"));
-        let mut own = Arc::unwrap_or_clone(plan.machines.remove(&self.machine).unwrap_or_default());
-        for machine in BTreeSet::from_iter(lost.peers.iter().copied().chain(own.parent)) {
-            plan.machines.entry(machine).and_modify(|part| takeover.readdress(Arc::make_mut(part)));
-        }
-        takeover.readdress(&mut lost);
-        takeover.readdress(&mut own);
-        takeover.merge(&mut own, lost);
-        plan.machines.insert(self.machine, own.into());
+        let parent = plan.machines.get(&self.machine).and_then(|own| own.parent);
+        hand_over(takeover, plan.machines[&left].peers.iter().copied().chain(parent).collect(), plan);
         plan.root = takeover.successor(plan.root);
         for (task, _) in &mut plan.forecast.utilization {
             task.machine = takeover.successor(task.machine);
@@ -152,6 +145,19 @@ impl Heir {
         Arc::make_mut(&mut plan.model).follow(takeover, self.most_in_flight);
         takeover
     }
+}
+
+/// Merges the two parts, and readdresses those of the `others` that mention either.
+pub(super) fn hand_over(takeover: Takeover, others: BTreeSet<MachineId>, plan: &mut Plan) {
+    let mut lost = Arc::unwrap_or_clone(plan.machines.remove(&takeover.lost).expect("it was in the plan"));
+    let mut own = Arc::unwrap_or_clone(plan.machines.remove(&takeover.heir).unwrap_or_default());
+    for machine in others {
+        plan.machines.entry(machine).and_modify(|part| takeover.readdress(Arc::make_mut(part)));
+    }
+    takeover.readdress(&mut lost);
+    takeover.readdress(&mut own);
+    takeover.merge(&mut own, lost);
+    plan.machines.insert(takeover.heir, own.into());
 }
 
 /// The tasks with one index on a machine that leaves and on its heir.

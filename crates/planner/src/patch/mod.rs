@@ -10,6 +10,7 @@
 mod editor;
 mod heirs;
 mod moves;
+mod posts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use stepwise_program::{Action, Homes, MachineId, Repeats, ShardRef, Standbys, Ta
 use self::editor::{Editor, program_of, standby_work};
 use self::heirs::Heir;
 use self::moves::Move;
+use self::posts::dissolve_posts;
 use crate::partition::refresh_senders;
 use crate::pins::Pins;
 use crate::place::shard_bytes;
@@ -90,8 +92,9 @@ pub fn patch(plan: &mut Plan, change: &Change) -> Option<Patch> {
     Move::apply_all(moves, &mut editor);
     let mut rewritten = editor.finish();
 
-    rewritten.extend(heirs.iter().flat_map(|(&left, heir)| [left, heir.machine]));
-    let takeovers: Vec<_> = heirs.into_iter().map(|(left, heir)| heir.take_over(left, plan)).collect();
+    let mut takeovers = if heirs.is_empty() { Vec::new() } else { dissolve_posts(plan) };
+    takeovers.extend(heirs.into_iter().map(|(left, heir)| heir.take_over(left, plan)));
+    rewritten.extend(takeovers.iter().flat_map(|it| [it.lost.home(), it.heir]));
 
     let mut editor = Editor::new(&mut plan.machines);
     for (standby, shards) in missing {
@@ -117,6 +120,7 @@ fn review_backups(
     if !has_takeovers && rewritten.is_disjoint(&repeats.excused) {
         return refresh_senders(&mut plan.machines, rewritten, repeats);
     }
+    dissolve_posts(plan);
     rewritten.extend(plan.machines.keys().filter(|_| !has_takeovers));
     plan.machines.values_mut().for_each(|part| Arc::make_mut(part).repeats = Repeats::default());
     Arc::make_mut(&mut plan.model).drop_backups();

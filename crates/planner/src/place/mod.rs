@@ -29,7 +29,7 @@ pub use shards::place_shards;
 pub(crate) use shards::shard_bytes;
 use singles::Setting;
 use stepwise_graph::{GraphError, Origin};
-use stepwise_program::{Homes, MachineId, Placer, TaskId};
+use stepwise_program::{Cover, Homes, MachineId, Placer, TaskId};
 pub use tables::crowded_share;
 
 pub(crate) use self::shares::MACHINES_FOR_EACH_SPARED;
@@ -61,7 +61,7 @@ pub(crate) fn place(
     homes: &[Option<Homes>],
     shunned: &BTreeSet<MachineId>,
     borne_lag: f64,
-    placer: Placer,
+    (placer, cover): (Placer, Cover),
     is_cautious: bool,
 ) -> Result<Placement, GraphError> {
     if cluster.tasks.is_empty() {
@@ -81,7 +81,7 @@ pub(crate) fn place(
     let homes = variables::place(flow, &mut room, &constraints, &affinity, homes)?;
     constraints.settle_variables(flow, &room, &homes)?;
     let spreads = replicas::place(flow, &mut room, &mut constraints, None)?;
-    let root = choose_root(flow, &mut room, &homes, &spreads);
+    let root = choose_root(flow, &mut room, &homes, &spreads, cover);
     let placement = Placement {
         root,
         homes,
@@ -116,20 +116,22 @@ pub(crate) fn place(
 ///
 /// Feeds would crowd that machine's link. They enter beside a table that is spread over several machines, since each of those has a
 /// frame for every replica's anyway, and launches then pass through no replica's machine. Failing that they enter beside replicas. So they
-/// do where all share one host, since the holders' agents are the busiest there.
+/// do where all share one host, since the holders' agents are the busiest there. But the root can have no backup.
 fn choose_root(
     flow: &Flow,
     room: &mut Room,
     homes: &[Homes],
     spreads: &[Option<Arc<[TaskId]>>],
+    cover: Cover,
 ) -> MachineId {
     let tasks = &room.cluster.tasks;
     if let Some(rng) = &mut room.rng {
         return tasks[rng.below(tasks.len())].id.machine;
     }
-    let replica = spreads.iter().flatten().next().map(|spread| spread[0]);
     let late_first = |(variable, homes): &(usize, &Homes)| (homes.len() > 1, !flow.late_variables[*variable]);
     let home = homes.iter().enumerate().min_by_key(late_first).map(|(_, homes)| homes[0]);
+    let replica = spreads.iter().flatten().next().map(|spread| spread[0]);
+    let replica = replica.filter(|_| cover == Cover::None || home.is_none());
     let idlest = tasks.iter().min_by(|a, b| a.spare.cmp(&b.spare).then(a.load.total_cmp(&b.load)));
     let is_spread = |tasks: &[TaskId]| tasks.iter().any(|task| task.machine != tasks[0].machine);
     let table = homes.iter().find(|it| is_spread(it) && spreads.iter().flatten().any(|it| is_spread(it)));

@@ -54,7 +54,7 @@ pub(crate) fn repair(
             chosen.with_shares(flow, cluster).spreads
         }
     };
-    let root = choose_root(flow, &mut room, &homes, &spreads);
+    let root = choose_root(flow, &mut room, &homes, &spreads, precedent.choices.cover);
     let mut substitutes = substitutes(&room, &constraints, &homes, precedent);
     if replicas != Replicas::Stay {
         substitutes.extend(following_replicas(precedent, &homes, &spreads));

@@ -17,7 +17,7 @@ use crate::random_graph::{Rng, feeds};
 use crate::random_trainer::{TABLE_ROWS, random_trainer};
 use crate::shape::between_hosts;
 use crate::sketch::Sketch;
-use crate::validate::instructions;
+use crate::validate::{instructions, parts};
 use crate::{cluster, late, plan_with};
 
 /// The default placer, except that owners never have machines of their own.
@@ -45,10 +45,11 @@ pub fn validate(plan: &Plan, cluster: &Cluster) {
         let guests = backups.iter().filter(|it| it.host == *machine).map(|it| &it.part);
         assert!(guests.eq(part.repeats.guests.keys()));
     }
+    let parts = parts(plan);
     for (from, instruction) in instructions(plan) {
         if let Action::Send { to: Place::Agent(to), edge } = instruction.action {
-            assert_eq!(plan.machines[&to].repeats.senders[edge.index()], from.machine());
-            let hosts = |part| table(plan).backups_of(part).map(|it| it.host).chain([part]);
+            assert_eq!(parts[&to].repeats.senders[edge.index()], from.machine());
+            let hosts = |part| table(plan).backups_of(part).map(|it| it.host).chain([part.home()]);
             for (one, other) in hosts(from.machine()).flat_map(|one| hosts(to).map(move |other| (one, other)))
             {
                 assert!(one == other || to == from.machine() || plan.machines[&one].peers.contains(&other));
@@ -56,8 +57,9 @@ pub fn validate(plan: &Plan, cluster: &Cluster) {
         }
     }
     for &Backup { part, host, .. } in backups {
-        let (own, guest) = (&plan.machines[&part], &plan.machines[&host].repeats.guests[&part]);
-        assert!(part != host && excused.contains(&part));
+        let (own, guest) = (parts[&part], &plan.machines[&host].repeats.guests[&part]);
+        assert!(part != host && excused.contains(&part) != part.is_post());
+        assert!(!part.is_post() || host == part.home() || plan.machines[&host].peers.contains(&part.home()));
         assert!(
             own.agent == guest.agent
                 && own.tasks == guest.tasks
@@ -75,6 +77,10 @@ pub fn validate(plan: &Plan, cluster: &Cluster) {
         );
         others_wait_for_all_of(machine, part);
     }
+    for (&post, part) in parts.iter().filter(|(id, _)| id.is_post()) {
+        assert!(part.tasks.is_empty() && table(plan).backups_of(post).next().unwrap().host == post.home());
+        others_wait_for_all_of(post, part);
+    }
 }
 
 /// Goes back from a part's sends to other machines, and must come to every instruction that it has.
@@ -91,9 +97,8 @@ fn others_wait_for_all_of(machine: MachineId, part: &MachinePlan) {
                     _ = sends.insert((to, edge.index()), (place, at))
                 }
                 Action::Send { .. } => pending.push((place, at)),
-                Action::Keep(_) | Action::Recall { .. } | Action::Preview { .. } => {
-                    panic!("it has registers")
-                }
+                Action::Keep(_) | Action::Recall { .. } => assert!(machine.is_post(), "it has registers"),
+                Action::Preview { .. } => panic!("what it gives depends on timing"),
                 Action::Compute(pure) => assert!(pure.is_repeatable() || matches!(pure, Pure::ReadBatch(_))),
                 action => assert!(action.shard().is_none()),
             }
@@ -107,6 +112,15 @@ fn others_wait_for_all_of(machine: MachineId, part: &MachinePlan) {
             pending.extend(sure.iter().chain(after).map(|&slot| (place, makers[&(place, slot)])));
             pending.extend(sends.get(&(place, at)));
         }
+    }
+    // A keep has no output. It runs before any later instruction that waits for the same slot.
+    let agents = Vec::from_iter(part.agent.instructions.iter().enumerate());
+    for &(at, keep) in agents.iter().filter(|(_, it)| matches!(it.action, Action::Keep(_))) {
+        let follows = |(later, it): &(usize, &Instruction)| {
+            keep.needs().all(|slot| it.after.contains(&slot))
+                && reached.contains(&(Place::Agent(machine), *later))
+        };
+        count -= usize::from(agents[at..].iter().any(follows));
     }
     assert_eq!(reached.len(), count, "a step could commit before {machine:?} has run all of it");
 }
@@ -123,7 +137,12 @@ pub fn flat(cover: Cover, owners: u32) -> Exchange {
 /// The plan in which each idle host runs its guest in place of the machine whose part that is.
 fn on_the_hosts(plan: &Plan) -> Plan {
     let mut moved = plan.clone();
-    for backup in &table(plan).backups {
+    let posts = parts(plan).into_iter().filter(|(id, _)| id.is_post());
+    moved
+        .machines
+        .extend(posts.map(|(id, part)| (id, MachinePlan { parent: Some(id.home()), ..part.clone() }.into())));
+    let last_hosts = BTreeMap::from_iter(table(plan).backups.iter().map(|backup| (backup.part, backup)));
+    for backup in last_hosts.into_values().rev() {
         let takeover = stepwise_program::Takeover::new(backup.part, backup.host, &moved.machines);
         moved.machines.values_mut().for_each(|part| takeover.readdress(std::sync::Arc::make_mut(part)));
         let lost = moved.machines.remove(&backup.part).unwrap();
@@ -155,18 +174,21 @@ fn streams_equal_the_serial_run_whichever_host_runs_a_part() {
 }
 
 #[test]
-fn every_machine_that_owns_nothing_has_a_backup_and_the_latest_has_the_steadiest() {
+fn every_machine_has_a_backup_and_the_latest_has_the_steadiest_that_owns_nothing() {
     let lateness = |machine: u32| f64::from(machine * 7 % 60) * 1e-4;
     let costs = Costs { measures: late((0..60).map(lateness)), ..between_hosts() };
     let (step, cluster) = (Ranker::FULL.step(), cluster(80, 400, 8));
     let (plan, _) = covered(&step, &cluster, flat(Cover::Backups, 12), &costs);
     let (backups, is_owner) = (&table(&plan).backups, |it: &MachineId| owns(&plan, *it));
     let others = Vec::from_iter((10..60).map(MachineId).filter(|it| !is_owner(it)));
-    assert_eq!((others.len(), Vec::from_iter(backups.iter().map(|it| it.part))), (38, others.clone()));
+    let (posts, backups): (Vec<_>, Vec<_>) = backups.iter().copied().partition(|it| it.part.is_post());
+    assert!(others.len() == 38 && backups.iter().map(|it| it.part.0).eq(10..60));
+    let spares = BTreeSet::from_iter(posts.iter().map(|it| it.host).filter(|host| others.contains(host)));
+    assert_eq!((posts.len(), spares.len()), (24, 12));
     assert!(backups.iter().all(|it| !it.is_always_awake));
     let latest = backups.iter().max_by_key(|it| lateness(it.part.0).to_bits()).unwrap();
     assert_eq!(Some(&latest.host), others.iter().min_by_key(|it| lateness(it.0).to_bits()));
-    assert!(plan.description.contains("repeat the work of 38 machines when they are late"));
+    assert!(plan.description.contains("repeat the work of 50 machines when they are late"));
 }
 
 /// Machines that are as late as real ones were, a fifth of them far later than the rest. Two holders are so many seconds late.
@@ -201,7 +223,12 @@ fn backups_are_chosen_where_machines_stall_and_fewer_machines_where_allowed_howe
         let (recast, _) = stepwise_planner::recast(&request(Placer::Cost), &free.precedent).unwrap();
         for plan in [&free, &recast] {
             let owners = plan.machines.keys().filter(|&&machine| machine.0 >= 10 && owns(plan, machine));
-            assert_eq!((owners.count(), table(plan).backups.len()), (12, 25), "{}", plan.description);
+            assert_eq!(
+                (owners.count(), table(plan).backups.len()),
+                (12, 25 + 2 * 12),
+                "{}",
+                plan.description
+            );
         }
         assert!(recast.machines == free.machines, "the same measures move nothing");
         let machines = BTreeSet::from_iter(free.precedent.spreads[0].1.iter().map(|task| task.machine));
@@ -264,7 +291,7 @@ fn a_patch_keeps_the_backups_while_only_holders_change() {
     let placer = Placer::Exchange(flat(Cover::Backups, 2));
     let mut planned = Planned::new(step, cluster(12, 48, 4), placer, &between_hosts());
     let backups = table(&planned.plan).backups.clone();
-    assert_eq!(backups.len(), 10);
+    assert_eq!(backups.len(), 12 + 2 * 2);
     planned.patch(&[], |holders| holders.reverse()).unwrap();
     assert_eq!(table(&planned.plan).backups, backups);
     let patch = planned.lose(&[backups[0].part.0]).unwrap();
@@ -278,12 +305,14 @@ fn a_backup_is_only_on_tasks_that_the_constraint_allows() {
     sketch.context.constraint.tasks = (8..24).map(|n| format!("compute-{n}")).collect();
     let step = Ranker { towers: 16, shards: 4, rows: 20_000, hidden: 4, ..Ranker::FULL }.step_in(sketch);
     let (plan, _) = covered(&step, &cluster, flat(Cover::Backups, 2), &between_hosts());
-    assert_eq!(table(&plan).backups.len(), 6);
+    assert_eq!(table(&plan).backups.len(), 8 + 2 * 2);
     assert!(table(&plan).backups.iter().all(|it| (6..14).contains(&it.host.0)));
 }
 
 fn owns(plan: &Plan, machine: MachineId) -> bool {
-    plan.machines[&machine].agent.instructions.iter().any(|it| matches!(it.action, Action::Keep(_)))
+    let keeps =
+        |part: &&MachinePlan| part.agent.instructions.iter().any(|it| matches!(it.action, Action::Keep(_)));
+    [machine, machine.post()].iter().any(|id| parts(plan).get(id).is_some_and(keeps))
 }
 
 #[test]

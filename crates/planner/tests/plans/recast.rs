@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stepwise_graph::Step;
 use stepwise_graph::serial::Interpreter;
 use stepwise_planner::{Cluster, Costs, Measure, Plan, Request, recast};
-use stepwise_program::{Homes, MachineId, Placer, TaskId};
+use stepwise_program::{Cover, Exchange, Homes, MachineId, Placer, TaskId};
 
 use crate::backups::OWNERS_WITH_REPLICAS;
 use crate::equivalence::seeds;
@@ -97,7 +97,10 @@ fn a_recast_swaps_only_the_machines_that_have_become_far_later_than_idle_ones() 
         ..between_hosts()
     };
     let at_first = |machine| if machine < 35 { 0.1 } else { 1.0 };
-    let old = plan_with(step, cluster, OWNERS_WITH_REPLICAS, &costs(&at_first)).unwrap();
+    // A backup would hide most of what the swap gains.
+    let placer =
+        Placer::Exchange(Exchange { cover: Some(Cover::None), ..OWNERS_WITH_REPLICAS.exchange().unwrap() });
+    let old = plan_with(step, cluster, placer, &costs(&at_first)).unwrap();
     assert!(shares(&old.0).into_keys().eq(10..35));
     let later = costs(&|machine| match machine {
         17 => 5.0,
@@ -105,7 +108,7 @@ fn a_recast_swaps_only_the_machines_that_have_become_far_later_than_idle_ones() 
         40 | 41 => 0.2,
         _ => at_first(machine),
     });
-    let (new, _) = recast_with(step, cluster, OWNERS_WITH_REPLICAS, &later, &old);
+    let (new, _) = recast_with(step, cluster, placer, &later, &old);
     assert!(!new.machines.contains_key(&MachineId(17)) && new.machines.len() == old.0.machines.len());
     assert_eq!(moved(&old.0, &new), 16);
     assert!(new.forecast.seconds < 0.9 * old.0.model.forecast(cluster, &later).seconds);

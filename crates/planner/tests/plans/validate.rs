@@ -4,11 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::{Op, Step};
 use stepwise_planner::{Cluster, Plan};
-use stepwise_program::{Action, Homes, Instruction, MachineId, Place, Program, ShardRef, TaskId};
+use stepwise_program::{
+    Action, Homes, Instruction, MachineId, MachinePlan, Place, Program, ShardRef, TaskId,
+};
+
+/// Each machine's own part, and each post.
+pub fn parts(plan: &Plan) -> BTreeMap<MachineId, &MachinePlan> {
+    let posts =
+        plan.machines.iter().filter_map(|(home, part)| part.repeats.guests.get_key_value(&home.post()));
+    plan.machines.iter().map(|(id, part)| (id, &**part)).chain(posts).map(|(&id, part)| (id, part)).collect()
+}
 
 pub fn programs(plan: &Plan) -> BTreeMap<Place, &Program> {
     let mut programs = BTreeMap::new();
-    for (&machine, part) in &plan.machines {
+    for (machine, part) in parts(plan) {
         programs.insert(Place::Agent(machine), &part.agent);
         programs.extend(
             part.tasks.iter().map(|(&index, program)| (Place::Task(TaskId { machine, index }), program)),
@@ -84,7 +93,7 @@ fn links_are_legal(plan: &Plan, cluster: &Cluster) {
     for (from, instruction) in instructions(plan) {
         match (&instruction.action, from) {
             (&Action::Send { to: Place::Agent(to), .. }, Place::Agent(from)) => {
-                assert!(to == from || plan.machines[&from].peers.contains(&to));
+                assert!(to.home() == from.home() || plan.machines[&from.home()].peers.contains(&to.home()));
             }
             (Action::Send { to: Place::Task(_), .. }, Place::Task(_)) => panic!("a task sends to a task"),
             (Action::Send { to, .. }, _) => assert_eq!(to.machine(), from.machine()),

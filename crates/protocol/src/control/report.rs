@@ -115,6 +115,8 @@ pub enum Report {
     Disagreed(Disagreement),
     /// Follows a heartbeat, if a plan with backups has run since the last.
     Tallies(WorkspaceId, Vec<Tally>),
+    /// This machine has long waited to run a step of this post, for registers that only another host can send it.
+    LacksRegisters(StepKey, MachineId),
 }
 
 /// A copy that is likely to go on from where it was, if a stream is soon opened to the same task.

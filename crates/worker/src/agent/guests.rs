@@ -18,7 +18,7 @@ impl Agent {
 
     /// Transfers to and from a peer may have been lost. If it has a backup, that is woken for them.
     pub fn link_broke(&mut self, peer: MachineId) {
-        self.backups.wake_for_lacks(self.executor.now(), |part, _| part == peer);
+        self.backups.wake_for_lacks(self.executor.now(), |part, _| part.home() == peer);
         self.follow_orders();
         if self.reports_link_to(peer) {
             self.outputs.push(AgentOutput::Leader(Report::LinkBroke(peer)));
@@ -30,6 +30,10 @@ impl Agent {
         if self.backups.has_plans() {
             self.backups.wake_for_lacks(self.executor.now(), |_, is_overdue| is_overdue);
             self.follow_orders();
+            let posts = self.backups.overdue_posts(self.executor.now());
+            let stuck = posts.filter(|&(key, seat, _)| self.executor.lacks_registers(key, seat));
+            self.outputs
+                .extend(stuck.map(|(key, _, post)| AgentOutput::Leader(Report::LacksRegisters(key, post))));
             // A rider could wait for a step that has committed without this machine, and of which it has yet to hear.
             self.piggyback.overdue_places(|_, _| false).into_iter().for_each(|to| self.send_riders(to));
             self.outputs.extend(self.backups.take_tallies().map(AgentOutput::Leader));

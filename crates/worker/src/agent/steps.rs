@@ -100,8 +100,11 @@ impl Agent {
             }
             match seat {
                 Seat::OWN => self.executor.install(id, hand_over(&mut plan.agent), variables.clone()),
-                _ => self.executor.install_guest(id, seat, hand_over(&mut plan.agent)),
+                _ => {
+                    self.executor.install_guest(id, seat, hand_over(&mut plan.agent).sharing_registers(part))
+                }
             }
+            trailing.extend(part.is_post().then_some((Place::Agent(part), EdgeId::REGISTERS.at(seat))));
             riders.extend(plan.riders.iter().map(|&(to, edge, lead)| ((to, edge.at(seat)), lead as usize)));
             trailing.extend(plan.trailing.iter().map(|&(to, edge)| (to, edge.at(seat))));
             departures.extend(plan.departures.iter().map(|&(to, edge, due)| ((to, edge), due)));
@@ -238,6 +241,7 @@ impl Agent {
         }
         let backups = Peers::from_iter(awaited.iter().flat_map(|&part| self.backups.awake_hosts(plan, part)));
         awaited.extend(backups.into_iter().filter(|&host| host != self.id()));
+        awaited.retain(|part| !part.is_post());
         let deafness =
             self.backups.longest_deafness(plan).map_or(Duration::MAX, |it| Duration::from_nanos(it as u64));
         Some((awaited, deafness))

@@ -121,6 +121,7 @@ impl Executor {
             Action::Compute(pure) => {
                 pure.is_repeatable() || matches!(pure, stepwise_graph::Pure::ReadBatch(_))
             }
+            Action::Preview { .. } => false,
             _ => true,
         };
         assert!(
@@ -129,7 +130,7 @@ impl Executor {
         );
         self.memory.iter_mut().for_each(|memory| memory.note_program(plan, program.bytes() as usize));
         let table = Table::new(program, Vec::new());
-        assert!(seat != Seat::OWN && !table.uses_shards && !table.uses_registers, "a guest has no state");
+        assert!(seat != Seat::OWN && !table.uses_shards, "a guest has no shards");
         self.guest_tables.insert((plan, seat), Tables::new(table));
     }
 
@@ -161,8 +162,8 @@ impl Executor {
         self.scratch = Scratch::default();
         self.memory.iter_mut().for_each(|memory| memory.forget_program(plan));
         self.schedule.keep_only(|plan| self.tables.contains_key(plan));
-        self.runs
-            .keep_only(|run| run.claim.plan != plan || run.table.uses_registers || run.table.uses_shards);
+        let has_state = |run: &Run| run.table.uses_registers || run.table.uses_shards;
+        self.runs.keep_only(|run| run.claim.plan != plan || run.seat == Seat::OWN && has_state(run));
         self.drop_stale();
     }
 
@@ -203,6 +204,7 @@ impl Executor {
         for (_, run) in self.runs.iter().filter(|(_, run)| abort.has_ended(run.key)) {
             self.registers.note_end(run.claim.plan, run.key);
         }
+        self.registers.note_ends_of_posts(|key| is_live(&self.standings, key));
         self.drop_stale();
         self.wake_register_waiters();
         true
@@ -291,6 +293,7 @@ impl Executor {
         } else if !self.early.is_empty() {
             self.early.retain(|&(key, _), _| is_live(&self.standings, key));
         }
+        self.registers.note_ends_of_posts(|key| is_live(&self.standings, key));
         true
     }
 
@@ -321,8 +324,12 @@ impl Executor {
                 .flatten()
                 .for_each(|early| run.receive(early, &mut self.recorder));
         }
-        if table.uses_registers {
-            self.registers.note_launch(launch.plan, key, table.reach);
+        if seat == Seat::OWN {
+            let guests = self.guest_tables.range((launch.plan, Seat::OWN)..=(launch.plan, Seat(u8::MAX)));
+            let guests = guests.map(|(&part, tables)| (part, tables.plain()));
+            for (part, table) in [((launch.plan, seat), &table)].into_iter().chain(guests) {
+                table.uses_registers.then(|| self.registers.note_launch(part, key, table));
+            }
         }
         self.standings.get_mut(&key.workspace).expect("the step is live").note_launch(key.ticket, seat);
         self.runs.add(run);
@@ -334,7 +341,10 @@ impl Executor {
     /// Rule: a transfer is matched by epoch as well as ticket. One from the past leaves nothing behind.
     pub fn deliver(&mut self, transfer: Transfer) -> Option<PlanId> {
         let (key, seat) = (transfer.key, transfer.edge.seat());
-        if let Some(run_id) = self.runs.id_of(key, seat) {
+        if transfer.edge.position() == EdgeId::REGISTERS {
+            self.registers.fill(seat, key, transfer.tensors);
+            self.wake_register_waiters();
+        } else if let Some(run_id) = self.runs.id_of(key, seat) {
             let run = self.runs.get_mut(run_id).expect("every id has a run");
             let plan = run.claim.plan;
             run.receive(transfer, &mut self.recorder);
@@ -351,6 +361,15 @@ impl Executor {
     /// Whether the part at a seat is running a step.
     pub fn is_running(&self, key: StepKey, seat: Seat) -> bool {
         self.runs.id_of(key, seat).is_some()
+    }
+
+    /// Whether a post is running a step that needs registers which are not here, and which no run here will fill.
+    pub fn lacks_registers(&self, key: StepKey, seat: Seat) -> bool {
+        let run = self.runs.id_of(key, seat).and_then(|id| self.runs.get(id));
+        let lacks = run
+            .filter(|run| run.table.uses_registers)
+            .map(|run| self.registers.lacks(run.position(), run.table.reach));
+        lacks.into_iter().flatten().any(|earlier| !self.is_running(earlier, seat))
     }
 
     /// Whether a step may yet be launched at a seat. One that has ended here may not, though the slower of two hosts still sends for it.
@@ -462,7 +481,7 @@ impl Executor {
         if let Some(tables) = self.tables_of(run.claim.plan, run.seat).filter(|_| failure.is_none()) {
             tables.learn(&run.table, run.observation);
         }
-        if run.table.uses_registers {
+        if run.table.uses_registers && run.seat == Seat::OWN {
             self.registers.note_end(run.claim.plan, run.key);
             self.wake_register_waiters();
             if !self.tables.contains_key(&run.claim.plan) {

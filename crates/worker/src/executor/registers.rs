@@ -2,23 +2,27 @@
 //!
 //! They are the only state that an executor holds from one step to the next. None is the only copy of anything, and all of
 //! them go with their epoch or their plan.
+//!
+//! Every host of a post has a record of each step, whether it runs that or not. Another host's [copies](Registers::fill) do as well as its own.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use stepwise_program::{Action, LEAST_REACH, Register};
+use stepwise_program::{Action, LEAST_REACH, Register, Seat};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{PlanId, StepKey, Ticket};
 use stepwise_tensor::{DType, Result, Tensor};
 
 use super::RunId;
+use super::table::Table;
 
 /// An instruction of one run.
 pub(super) type Waiter = (RunId, u32);
 
 #[derive(Default)]
 pub(super) struct Registers {
-    /// For each plan that keeps anything, its recent steps in order of launch.
-    plans: BTreeMap<PlanId, VecDeque<Record>>,
+    /// For each part of a plan that keeps anything, its recent steps in order of launch.
+    parts: BTreeMap<(PlanId, Seat), VecDeque<Record>>,
     /// The instructions that may now be able to run.
     woken: Vec<Waiter>,
 }
@@ -26,9 +30,12 @@ pub(super) struct Registers {
 /// What one step has kept, and who waits for it.
 struct Record {
     key: StepKey,
+    /// For a post, whether it may be running on any host.
     is_running: bool,
     /// How many of the steps after it can recall what it keeps, and how many before it can preview that.
     reach: usize,
+    /// All that it will keep.
+    registers: Arc<[Register]>,
     kept: BTreeMap<Register, Tensor>,
     /// Later steps' recalls of its registers.
     recalls: Vec<(Register, Waiter)>,
@@ -39,7 +46,7 @@ struct Record {
 /// The step that an instruction belongs to.
 #[derive(Clone, Copy)]
 pub(super) struct Position<'a> {
-    pub plan: PlanId,
+    pub part: (PlanId, Seat),
     pub key: StepKey,
     pub predecessors: &'a [Ticket],
 }
@@ -48,6 +55,10 @@ impl Registers {
     /// Whether a program with this action needs a record of its steps.
     pub fn are_used_by(action: &Action) -> bool {
         matches!(action, Action::Keep(_) | Action::Recall { .. } | Action::Preview { .. })
+    }
+
+    pub fn filled_by(action: &Action) -> Option<Register> {
+        if let Action::Keep(register) = *action { Some(register) } else { None }
     }
 
     /// How many steps back or ahead an action looks.
@@ -60,31 +71,60 @@ impl Registers {
         }
     }
 
-    pub fn note_launch(&mut self, plan: PlanId, key: StepKey, reach: usize) {
+    pub fn note_launch(&mut self, part: (PlanId, Seat), key: StepKey, table: &Table) {
         let (kept, recalls, previews) = Default::default();
-        self.plans.entry(plan).or_default().push_back(Record {
+        self.parts.entry(part).or_default().push_back(Record {
             key,
             is_running: true,
-            reach,
+            reach: table.reach,
+            registers: table.kept.clone(),
             kept,
             recalls,
             previews,
         });
     }
 
-    /// Notes that a step has finished here or failed, and forgets what no step can still recall.
-    ///
-    /// Rule: what a step has kept stays until all the steps within its plan's reach have ended.
+    /// Notes that a step of a machine's own part has finished or failed, and forgets what no step can still recall.
     pub fn note_end(&mut self, plan: PlanId, key: StepKey) {
-        let Some(records) = self.plans.get_mut(&plan) else { return };
+        let Some(records) = self.parts.get_mut(&(plan, Seat::OWN)) else { return };
         records.iter_mut().filter(|record| record.key == key).for_each(|record| record.is_running = false);
         let reach = records.front().map_or(0, |record| record.reach);
-        while records.len() > reach && records.range(..=reach).all(|record| !record.is_running) {
-            records.pop_front();
-        }
+        forget_unreachable(records);
         for record in records.iter_mut().filter(|record| record.is_running).take(least_lead(reach) + 1) {
             self.woken.extend(record.previews.drain(..).map(|(_, waiter)| waiter));
         }
+    }
+
+    /// The same for posts, whose steps end only when they commit or are aborted.
+    pub fn note_ends_of_posts(&mut self, is_live: impl Fn(StepKey) -> bool) {
+        for (_, records) in self.parts.iter_mut().filter(|((_, seat), _)| *seat != Seat::OWN) {
+            records
+                .iter_mut()
+                .for_each(|record| record.is_running = record.is_running && is_live(record.key));
+            forget_unreachable(records);
+        }
+    }
+
+    /// Takes all that a post's step has kept on another host.
+    pub fn fill(&mut self, seat: Seat, key: StepKey, tensors: Vec<Tensor>) {
+        let at_seat = self.parts.iter_mut().filter(|((_, other), _)| *other == seat);
+        let Some(record) = at_seat.flat_map(|(_, records)| records).find(|it| it.key == key) else { return };
+        assert_eq!(record.registers.len(), tensors.len(), "a post's hosts have one program");
+        for (&register, x) in record.registers.iter().zip(tensors) {
+            record.kept.entry(register).or_insert_with(|| owned(x));
+        }
+        self.woken.extend(record.recalls.drain(..).map(|(_, waiter)| waiter));
+    }
+
+    /// The predecessors within a step's reach of which some registers are not here.
+    pub fn lacks(&self, step: Position, reach: usize) -> Vec<StepKey> {
+        let is_here = |key: &StepKey| {
+            self.parts[&step.part].iter().any(|it| it.key == *key && it.kept.len() == it.registers.len())
+        };
+        (1..=reach as u32)
+            .filter_map(|steps_back| step.predecessor(steps_back))
+            .filter(|it| !is_here(it))
+            .collect()
     }
 
     /// Forgets the steps of epochs that have ended, and the plans that are gone and have no step running.
@@ -93,17 +133,17 @@ impl Registers {
         is_current: impl Fn(StepKey) -> bool,
         is_installed: impl Fn(&PlanId) -> bool,
     ) {
-        self.plans.retain(|plan, records| {
+        self.parts.retain(|(plan, seat), records| {
             Probe::EpochEndedInASuccession
                 .hit_if(records.iter().any(|it| it.is_running && !it.kept.is_empty() && !is_current(it.key)));
             records.retain(|record| is_current(record.key));
-            is_installed(plan) || records.iter().any(|record| record.is_running)
+            is_installed(plan) || *seat == Seat::OWN && records.iter().any(|record| record.is_running)
         });
     }
 
     /// Whether anything is held for a plan that `is_installed` does not accept.
     pub fn has_leftovers(&self, is_installed: impl Fn(&PlanId) -> bool) -> bool {
-        !self.plans.keys().all(is_installed)
+        !self.parts.keys().all(|(plan, _)| is_installed(plan))
     }
 
     pub fn take_woken(&mut self) -> Vec<Waiter> {
@@ -115,7 +155,7 @@ impl Registers {
     /// Rule: a recall takes only what the predecessor that its launch names has kept, and waits for that as a read waits
     /// for its version. A preview waits only while enough earlier steps are running, since those never wait for it.
     pub fn holds_up(&mut self, step: Position, action: &Action, waiter: Waiter) -> bool {
-        let records = self.plans.entry(step.plan).or_default();
+        let records = self.parts.entry(step.part).or_default();
         match *action {
             Action::Recall { register, steps_back } => {
                 let Some(key) = step.predecessor(steps_back) else { return false };
@@ -143,15 +183,13 @@ impl Registers {
         &mut self,
         step: Position,
         action: &Action,
-        mut input: Option<Tensor>,
+        input: Option<Tensor>,
     ) -> Result<Option<Tensor>> {
-        let records = self.plans.get_mut(&step.plan).expect("the step was launched");
+        let records = self.parts.get_mut(&step.part).expect("the step was launched");
         let own = position_of(records, step.key);
         match *action {
             Action::Keep(register) => {
-                // This copies what another process has only lent, which must not be kept past the step.
-                input.iter_mut().for_each(|x| _ = x.bytes_mut());
-                records[own].kept.extend(input.map(|x| (register, x)));
+                records[own].kept.extend(input.map(|x| (register, owned(x))));
                 let is_for_it = |(awaited, _): &mut (Register, Waiter)| *awaited == register;
                 self.woken.extend(records[own].recalls.extract_if(.., is_for_it).map(|(_, waiter)| waiter));
                 for earlier in records.range_mut(own.saturating_sub(records[own].reach)..own) {
@@ -180,6 +218,20 @@ impl Registers {
 impl Position<'_> {
     pub fn predecessor(self, steps_back: u32) -> Option<StepKey> {
         self.predecessors.get(steps_back as usize - 1).map(|&ticket| StepKey { ticket, ..self.key })
+    }
+}
+
+/// Copies what another process has only lent, which must not be kept past its step.
+fn owned(mut x: Tensor) -> Tensor {
+    x.bytes_mut();
+    x
+}
+
+/// Rule: what a step has kept stays until all the steps within its plan's reach have ended.
+fn forget_unreachable(records: &mut VecDeque<Record>) {
+    let reach = records.front().map_or(0, |oldest| oldest.reach);
+    while records.len() > reach && records.range(..=reach).all(|record| !record.is_running) {
+        records.pop_front();
     }
 }
 

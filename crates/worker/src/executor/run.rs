@@ -75,7 +75,7 @@ impl Run {
     }
 
     pub(super) fn position(&self) -> Position<'_> {
-        Position { plan: self.claim.plan, key: self.key, predecessors: &self.predecessors }
+        Position { part: (self.claim.plan, self.seat), key: self.key, predecessors: &self.predecessors }
     }
 
     /// Takes in a finished instruction's outputs.

@@ -3,9 +3,10 @@
 //! A process wakes with cold caches, so all that a step reads of its program lies end to end in two small arrays.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use stepwise_graph::Pure;
-use stepwise_program::{Action, EdgeId, Instruction, Place, Program, Slot};
+use stepwise_program::{Action, EdgeId, Instruction, Place, Program, Register, Slot};
 use stepwise_protocol::VariableId;
 use stepwise_tensor::Tensor;
 
@@ -28,6 +29,8 @@ pub(crate) struct Table {
     pub(super) uses_registers: bool,
     /// The most steps that they look back or ahead for those.
     pub(super) reach: usize,
+    /// Those that it fills, in order.
+    pub(super) kept: Arc<[Register]>,
     pub(super) uses_shards: bool,
     pub(super) instructions: Vec<Instruction>,
     /// The id of each of the step's variables.
@@ -130,6 +133,7 @@ impl Table {
             constants,
             uses_registers: instructions.iter().any(|it| Registers::are_used_by(&it.action)),
             reach: instructions.iter().map(|it| Registers::reach_of(&it.action)).max().unwrap_or(0),
+            kept: instructions.iter().filter_map(|it| Registers::filled_by(&it.action)).collect(),
             uses_shards: instructions.iter().any(|it| it.action.shard().is_some()),
             instructions,
             variables,

@@ -4,9 +4,10 @@
 //! A *part* is where one aligned subtree of replicas meets for a run of stripes. A *leaf* has a few replicas and every stripe, and an
 //! *end* has every replica and one stripe. Each level between them merges subtrees and divides stripes, as a butterfly network does.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use stepwise_program::{OwnerRouting, Place};
+use stepwise_program::{MachineId, OwnerRouting, Place};
 
 use super::hosts::{Loads, Subtree, appoint};
 use crate::Costs;
@@ -45,6 +46,7 @@ impl Shape {
     }
 }
 
+#[derive(Clone)]
 pub(in crate::lower) struct Part {
     pub subtree: Subtree,
     pub stripes: Range<usize>,
@@ -115,6 +117,15 @@ impl Tree {
         let stride = part.stripes.len() / targets;
         assert!(part.sets().all(|set| set.len() == stride), "a hash can divide ids only among like sets");
         OwnerRouting { owners: self.stripes() as u32, stride: stride as u32, targets: targets as u32 }
+    }
+
+    /// The same tree, in which the post of each of these machines has all its parts but the leaves.
+    pub fn at_posts(&self, homes: &BTreeSet<MachineId>) -> Self {
+        let mut parts = self.parts.clone();
+        for part in parts.iter_mut().filter(|part| !part.is_leaf && homes.contains(&part.place().machine())) {
+            part.subtree.place = Place::Agent(part.place().machine().post());
+        }
+        Self { parts }
     }
 
     /// The tree of only some of its stripes, which are numbered afresh.

@@ -9,7 +9,7 @@ mod ownable;
 mod stripes;
 mod tables;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -93,12 +93,12 @@ impl Owners {
 }
 
 impl Lowering<'_> {
-    /// Gives every family its owners, and brings them their rows as they were before the step.
-    pub(super) fn appoint_owners(&mut self, ownable: &Ownable) {
+    /// Gives every family its owners, and brings them their rows as they were before the step. Those on `homes` get posts.
+    pub(super) fn appoint_owners(&mut self, ownable: &Ownable, homes: &BTreeSet<MachineId>) {
         self.gate.clear();
         let mut next_stripe = 0;
         for family in ownable.families_in(self.choices) {
-            let network = self.network(ownable, family);
+            let network = self.network(ownable, family, homes);
             let team = match family.rows {
                 Rows::Listed(key) => self.appoint_table_owners(family, key, &network.tree),
                 Rows::All(_) | Rows::Scalar => self.appoint_dense_owners(family, &network, &mut next_stripe),
@@ -114,7 +114,7 @@ impl Lowering<'_> {
     }
 
     /// The network that a family shares with all others that have the same replicas.
-    fn network(&mut self, ownable: &Ownable, family: &Family) -> Network {
+    fn network(&mut self, ownable: &Ownable, family: &Family, homes: &BTreeSet<MachineId>) -> Network {
         if let Some(network) = self.owners.networks.get(&family.spread) {
             return network.clone();
         }
@@ -142,7 +142,8 @@ impl Lowering<'_> {
                 }
             }
         };
-        let network = Network { tree: self.tree(&leaves, shape.clone()), shape, bytes };
+        let network =
+            Network { tree: self.tree(&leaves, shape.clone()).at_posts(homes).into(), shape, bytes };
         self.owners.networks.insert(family.spread.clone(), network.clone());
         network
     }

@@ -54,7 +54,9 @@ impl Inlets {
             edges.iter().for_each(|it| widest[it.index()] = widest[it.index()].max((edges.len(), position)));
         }
         let mut groups = BTreeMap::<_, Vec<EdgeId>>::new();
-        remote.iter().for_each(|&edge| groups.entry(widest[edge.index()]).or_default().push(edge));
+        // Posts are a hop away from the others that one instruction hears from.
+        let group_of = |edge: EdgeId| (widest[edge.index()], senders[edge.index()].is_post());
+        remote.iter().for_each(|&edge| groups.entry(group_of(edge)).or_default().push(edge));
         let mut inlets = Self { receives: vec![None; senders.len()], ..Self::default() };
         for group in groups.into_values().filter(|group| group.iter().any(is_backed)) {
             let number = inlets.fan_ins.len() as u32;
@@ -107,7 +109,7 @@ pub(super) struct News {
     pub closed: Option<u32>,
     /// Whether the program has just got the last of what parts with backups send it.
     pub is_last: bool,
-    /// The part, if a backup has just filled the receive.
+    /// The part, if a guest has just filled the receive.
     pub replaced: Option<MachineId>,
     /// The part, if the receive was overdue and has just been filled.
     pub relieved: Option<MachineId>,
@@ -150,7 +152,7 @@ impl Arrivals {
         let (arrival, gathered) = (&mut self.receives[edge.index()], &mut self.fan_ins[number as usize]);
         let is_backed = !hosts.of(part).is_empty();
         let digest = if is_backed { digest(tensors) } else { 0 };
-        if is_backed && from == part && !std::mem::replace(&mut arrival.has_own_machine_sent, true) {
+        if is_backed && from == part.home() && !std::mem::replace(&mut arrival.has_own_machine_sent, true) {
             gathered.awaited -= 1;
             news.closed = (gathered.awaited == 0).then_some(number);
         }
@@ -159,7 +161,8 @@ impl Arrivals {
             news.disagrees = (digest != first_digest).then_some((part, first));
             return news;
         }
-        news.replaced = Probe::BackupCameFirst.hit_if(from != part).then_some(part);
+        Probe::BackupCameFirst.hit_if(from != part.home());
+        news.replaced = (from != part).then_some(part);
         arrival.first = Some((from, digest));
         news.relieved = arrival.is_overdue.then_some(part);
         gathered.filled += 1;

@@ -13,16 +13,22 @@ pub(super) struct Hosts {
     by_part: FxHashMap<MachineId, SmallVec<[BackupId; 2]>>,
 }
 
+/// A post has no machine of its own, so the first of its hosts that is present stands in for it.
 pub(in crate::agent) fn is_present(launch: &Launch, machine: MachineId) -> bool {
-    launch.absent.binary_search(&machine).is_err()
+    !machine.is_post() && launch.absent.binary_search(&machine).is_err()
 }
 
 impl Hosts {
     pub fn new(repeats: &Repeats) -> Self {
         let mut by_part = FxHashMap::<_, SmallVec<_>>::default();
         for (backup, id) in repeats.backups.iter().zip((0..).map(BackupId)) {
-            assert_ne!(backup.part, backup.host, "a backup is on another machine");
-            by_part.entry(backup.part).or_default().push(id);
+            let ids = by_part.entry(backup.part).or_insert_with(SmallVec::new);
+            assert_eq!(
+                backup.host == backup.part.home(),
+                backup.part.is_post() && ids.is_empty(),
+                "a post's home comes first"
+            );
+            ids.push(id);
         }
         Self { backups: repeats.seats().collect(), by_part }
     }
@@ -41,9 +47,12 @@ impl Hosts {
         (0..).map(BackupId).zip(&self.backups).filter(move |(_, (it, _))| it.host == host).map(|(id, _)| id)
     }
 
-    /// A part's own machine, and then those of its backups.
+    /// A part's own machine if it has one, and then those of its backups.
     pub fn machines_of(&self, part: MachineId) -> impl Iterator<Item = MachineId> {
-        [part].into_iter().chain(self.of(part).iter().map(|&id| self.get(id).0.host))
+        Some(part)
+            .filter(|it| !it.is_post())
+            .into_iter()
+            .chain(self.of(part).iter().map(|&id| self.get(id).0.host))
     }
 
     /// The backups of a part that could run a step.

@@ -6,6 +6,9 @@
 //!
 //! Rule: a host that runs a step tells every sender, and each of those has either kept its transfers or seen the step end. So senders
 //! need never agree, and no receive waits for a transfer that will not come.
+//!
+//! Rule: a host that runs a post's step also runs each live step before it whose registers it has not been sent. If it lacks those of a
+//! step that has committed, it tells the leader.
 
 mod arrivals;
 mod hosts;
@@ -16,7 +19,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use smallvec::SmallVec;
-use stepwise_program::{MachineId, MachinePlan, Seat};
+use stepwise_program::{Action, EdgeId, MachineId, MachinePlan, Seat};
 use stepwise_protocol::control::{Disagreement, Report, Tally};
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::{Launch, Transfer};
@@ -61,10 +64,39 @@ struct Cover {
     hosts: Hosts,
     /// By seat.
     inlets: Vec<Inlets>,
-    /// Each guest, and the hosts of all the parts that send to it.
-    guests: Vec<(BackupId, BTreeSet<MachineId>)>,
-    patience: Patience,
+    guests: Vec<Guest>,
+    /// By seat. Only those of the seats that run most steps are kept up, and the others go by the last of them.
+    patience: Vec<Patience>,
+    /// The seats whose parts are at home here and have inlets.
+    judges: SmallVec<[usize; 2]>,
     tallies: BTreeMap<MachineId, Tally>,
+}
+
+struct Guest {
+    id: BackupId,
+    /// The hosts of all the parts that send to it.
+    senders: BTreeSet<MachineId>,
+    has_registers: bool,
+}
+
+impl Cover {
+    /// The seat whose patience this one goes by.
+    fn judge_of(&self, at: usize) -> usize {
+        if self.judges.contains(&at) { at } else { self.judges.last().copied().unwrap_or(at) }
+    }
+
+    fn patience_of(&self, at: usize) -> &Patience {
+        &self.patience[self.judge_of(at)]
+    }
+
+    fn is_running(&self, step: &Step, at: usize) -> bool {
+        at == 0 || step.is_awake(self.guests[at - 1].id, &self.hosts)
+    }
+
+    /// A clock that has been set back has put off the step's deadlines too.
+    fn is_overdue(&self, step: &Step, at: usize, now: i64) -> bool {
+        !(0..=self.patience_of(at).after_launch()).contains(&(now - step.launched_at))
+    }
 }
 
 /// A step of such a plan, from its launch here.
@@ -76,6 +108,8 @@ struct Step {
     kept: Vec<(MachineId, Transfer)>,
     /// By seat.
     arrivals: SmallVec<[Arrivals; 2]>,
+    /// The posts here whose registers another host has sent.
+    informed: SmallVec<[Seat; 2]>,
 }
 
 impl Step {
@@ -114,17 +148,24 @@ impl Backups {
         }
         let hosts = Hosts::new(&plan.repeats);
         let mut inlets = vec![Inlets::new(&plan.agent, (own, &plan.repeats.senders), &hosts)];
-        let mut guests = Vec::new();
+        let (mut guests, mut judges) = (Vec::new(), SmallVec::<[usize; 2]>::from_elem(0, 1));
         for id in hosts.on(own) {
             let part = hosts.get(id).0.part;
             let MachinePlan { agent, repeats, .. } = &plan.repeats.guests[&part];
+            judges.extend((part.home() == own).then_some(inlets.len()));
             inlets.push(Inlets::new(agent, (part, &repeats.senders), &hosts));
             let senders = repeats.senders.iter().filter(|&&sender| sender != part);
             let machines = senders.flat_map(|&sender| hosts.machines_of(sender));
-            guests.push((id, machines.filter(|&machine| machine != own).collect()));
+            let has_registers = agent.instructions.iter().any(|it| matches!(it.action, Action::Keep(_)));
+            guests.push(Guest {
+                id,
+                senders: machines.filter(|&machine| machine != own).collect(),
+                has_registers,
+            });
         }
-        let (patience, tallies) = Default::default();
-        self.covers.insert(id, Cover { workspace, hosts, inlets, guests, patience, tallies });
+        judges.retain(|at| !inlets[*at].parts.is_empty());
+        let (patience, tallies) = (inlets.iter().map(|_| Patience::default()).collect(), BTreeMap::new());
+        self.covers.insert(id, Cover { workspace, hosts, inlets, guests, patience, judges, tallies });
         self.own = own;
     }
 
@@ -163,18 +204,23 @@ impl Backups {
     /// Notes a launch of any plan, and gives what has come for it already.
     pub fn launch(&mut self, launch: &Launch, now: i64) -> Vec<Early> {
         if let Some(Cover { hosts, inlets, guests, tallies, .. }) = self.covers.get_mut(&launch.plan) {
-            for &(id, _) in guests.iter() {
+            let mut awake = SmallVec::<[BackupId; 2]>::new();
+            for &Guest { id, .. } in guests.iter() {
                 let (backup, seat) = hosts.get(id);
                 let tally = tally_of(tallies, backup.part);
                 tally.steps += u64::from(hosts.of(backup.part)[0] == id);
                 if hosts.starts_awake(id, launch) {
-                    tally.repeated += 1;
+                    tally.repeated += u64::from(backup.host != backup.part.home());
+                    awake.push(id);
                     self.orders.push_back(Order::Run(seat, launch.clone().into()));
                 }
             }
-            let (arrivals, (woken, kept)) = (inlets.iter().map(Arrivals::new).collect(), Default::default());
-            let step = Step { launch: launch.clone(), launched_at: now, woken, kept, arrivals };
+            let (arrivals, (woken, kept, informed)) =
+                (inlets.iter().map(Arrivals::new).collect(), Default::default());
+            let step = Step { launch: launch.clone(), launched_at: now, woken, kept, arrivals, informed };
             assert!(self.steps.insert(launch.key, step).is_none(), "a step is launched once");
+            // A post's home has run all the steps before, unless it has been absent.
+            awake.into_iter().for_each(|id| self.wake(id, self.steps_behind(id, &[launch.key]), false));
         }
         self.early.remove(&launch.key).unwrap_or_default()
     }
@@ -185,6 +231,12 @@ impl Backups {
         let hosts = &self.covers[&step.launch.plan].hosts;
         let to =
             |host, seat| Order::Send(host, Transfer { edge: transfer.edge.at(seat), ..transfer.clone() });
+        if transfer.edge.position() == EdgeId::REGISTERS {
+            let others = hosts.present(part, &step.launch).map(|id| hosts.get(id));
+            self.orders
+                .extend(others.filter(|(it, _)| it.host != self.own).map(|(it, seat)| to(it.host, seat)));
+            return None;
+        }
         self.orders.extend(is_present(&step.launch, part).then(|| to(part, Seat::OWN)));
         let awake = hosts.of(part).iter().filter(|&&id| step.is_awake(id, hosts));
         self.orders.extend(awake.map(|&id| hosts.get(id)).map(|(backup, seat)| to(backup.host, seat)));
@@ -197,6 +249,9 @@ impl Backups {
     /// Notes a transfer from one of its part's hosts.
     pub fn note_arrival(&mut self, from: MachineId, Transfer { key, edge, tensors }: &Transfer, now: i64) {
         let (key, seat) = (*key, edge.seat());
+        if edge.position() == EdgeId::REGISTERS {
+            return self.steps.get_mut(&key).into_iter().for_each(|step| step.informed.push(seat));
+        }
         let live =
             self.steps.get_mut(&key).map(|it| (it.launch.plan, &mut it.arrivals, Some(it.launched_at)));
         let mut past = self.past.iter_mut().map(|(key, plan, arrivals)| (*key, (*plan, arrivals, None)));
@@ -204,9 +259,11 @@ impl Backups {
         else {
             return;
         };
-        let Cover { hosts, inlets, patience, .. } = self.covers.get_mut(&plan).expect("its steps go with it");
-        let at = usize::from(seat.0);
-        let news = arrivals[at].note((&inlets[at], hosts), from, edge.position(), tensors);
+        let (cover, at) = (self.covers.get_mut(&plan).expect("its steps go with it"), usize::from(seat.0));
+        let (news, is_judge) = (
+            arrivals[at].note((&cover.inlets[at], &cover.hosts), from, edge.position(), tensors),
+            cover.judge_of(at) == at,
+        );
         if let Some((part, first)) = news.disagrees {
             let disagreement = Disagreement { key, part, machines: [first, from] };
             self.orders.push_back(Order::Report(Report::Disagreed(disagreement)));
@@ -216,20 +273,22 @@ impl Backups {
             let stand_in = StandIn { step: key.ticket.0, edge: *edge, part, host: from };
             self.orders.extend(self.steps[&key].launch.trace.map(|trace| Order::Trace(trace, stand_in)));
         }
-        if news.is_last {
-            patience.note_end(launched_at, now);
+        if news.is_last && is_judge {
+            cover.patience[at].note_end(launched_at, now);
         }
         if let Some(fan_in) = news.closed {
             self.deadlines.remove(&(key, seat, fan_in));
         }
         if let Some(fan_in) = news.opened {
-            let is_before = |step: &Step| step.launch.plan == plan && step.arrivals[0].lacks_any();
+            let is_before = |step: &Step| {
+                step.launch.plan == plan && step.arrivals[at].lacks_any() && cover.is_running(step, at)
+            };
             let lead = self.steps.range(..key).filter(|(_, step)| is_before(step)).count();
-            self.deadlines.insert((key, seat, fan_in), now + patience.after_quorum(lead));
+            self.deadlines.insert((key, seat, fan_in), now + cover.patience_of(at).after_quorum(lead));
         }
         if let Some(part) = news.relieved {
-            patience.note_alarm(from != part);
-            self.keep_awake(key, part, from);
+            cover.patience[at].note_alarm(from != part.home());
+            self.keep_awake((key, at), part, from);
         }
     }
 
@@ -245,7 +304,7 @@ impl Backups {
     /// How long a receiver in a plan may leave its fan-ins uncounted, in nanoseconds.
     pub fn longest_deafness(&self, plan: PlanId) -> Option<i64> {
         let cover = self.covers.get(&plan).filter(|cover| !cover.inlets[0].parts.is_empty())?;
-        Some(cover.patience.after_quorum(0))
+        Some(cover.patience[0].after_quorum(0))
     }
 
     /// When [`Self::wake_for_deadlines`] is next due.
@@ -263,15 +322,21 @@ impl Backups {
             for Status { part, first } in
                 step.arrivals[at].note_deadline(&self.covers[&plan].inlets[at], fan_in)
             {
-                let Cover { hosts, patience, .. } = &self.covers[&plan];
+                let (hosts, patience) = (&self.covers[&plan].hosts, self.covers[&plan].patience_of(at));
                 match (first, self.steps[&key].next_asleep(part, hosts)) {
-                    (Some(host), _) => self.keep_awake(key, part, host),
+                    (Some(host), _) => self.keep_awake((key, at), part, host),
                     (None, Some(id)) => {
                         // That one may be late too.
                         if hosts.of(part).last() != Some(&id) {
                             self.deadlines.insert(deadline, now + patience.before_next_backup());
                         }
-                        self.wake(id, self.steps_asleep(id, key, STEPS_AT_FIRST), true);
+                        // What a post serves comes from the step before, for which its spare would otherwise have to ask.
+                        let before = self.steps[&key].launch.predecessors.first().filter(|_| part.is_post());
+                        let before = before
+                            .map(|&ticket| StepKey { ticket, ..key })
+                            .filter(|it| self.steps.contains_key(it));
+                        let count = STEPS_AT_FIRST + usize::from(before.is_some());
+                        self.wake(id, self.steps_asleep(id, before.unwrap_or(key), count), true);
                     }
                     (None, None) => {}
                 }
@@ -284,26 +349,51 @@ impl Backups {
     pub fn wake_for_lacks(&mut self, now: i64, is_late: impl Fn(MachineId, bool) -> bool) {
         let mut late = BTreeMap::<_, BTreeSet<StepKey>>::new();
         for (&key, step) in &self.steps {
-            let Cover { hosts, inlets, guests, patience, .. } = &self.covers[&step.launch.plan];
-            // A clock that has been set back has put off the step's deadlines too.
-            let is_overdue = !(0..=patience.after_launch()).contains(&(now - step.launched_at));
-            let are_running =
-                [true].into_iter().chain(guests.iter().map(|(id, _)| step.is_awake(*id, hosts)));
-            let seats =
-                step.arrivals.iter().zip(inlets).zip(are_running).filter(|(_, is_running)| *is_running);
-            let statuses = seats.flat_map(|((arrivals, inlets), _)| arrivals.statuses(inlets));
-            let lacking =
-                statuses.filter(|status| status.first.is_none() && is_late(status.part, is_overdue));
-            for id in lacking.filter_map(|status| step.next_asleep(status.part, hosts)) {
-                late.entry((step.launch.plan, id)).or_default().insert(key);
+            let cover @ Cover { hosts, inlets, .. } = &self.covers[&step.launch.plan];
+            for at in (0..inlets.len()).filter(|&at| cover.is_running(step, at)) {
+                let (statuses, is_overdue) =
+                    (step.arrivals[at].statuses(&inlets[at]), cover.is_overdue(step, at, now));
+                let lacking =
+                    statuses.filter(|status| status.first.is_none() && is_late(status.part, is_overdue));
+                for id in lacking.filter_map(|status| step.next_asleep(status.part, hosts)) {
+                    late.entry((step.launch.plan, id)).or_default().insert(key);
+                }
             }
         }
         late.into_iter().for_each(|((_, id), keys)| self.wake(id, keys.into_iter().collect(), true));
     }
 
-    /// Notes which host has filled a receive that was late. If that is a backup's, it stays awake.
-    fn keep_awake(&mut self, key: StepKey, part: MachineId, host: MachineId) {
-        let Cover { hosts, patience, .. } = &self.covers[&self.steps[&key].launch.plan];
+    /// Each step that is long overdue, with the seat and the id of each post that is here.
+    pub fn overdue_posts(&self, now: i64) -> impl Iterator<Item = (StepKey, Seat, MachineId)> {
+        self.steps.iter().flat_map(move |(&key, step)| {
+            let cover = &self.covers[&step.launch.plan];
+            let posts = cover.guests.iter().filter(|it| it.has_registers).map(|it| cover.hosts.get(it.id));
+            let overdue = posts.filter(move |(_, seat)| cover.is_overdue(step, seat.0.into(), now));
+            overdue.map(move |(backup, seat)| (key, seat, backup.part))
+        })
+    }
+
+    /// The live steps that a guest here must run for the registers that it needs in these.
+    fn steps_behind(&self, id: BackupId, keys: &[StepKey]) -> Vec<StepKey> {
+        let (mut behind, mut unseen) = (BTreeSet::new(), keys.to_vec());
+        while let Some(key) = unseen.pop() {
+            let Some(Step { launch, .. }) = self.steps.get(&key) else { continue };
+            let Cover { hosts, guests, .. } = &self.covers[&launch.plan];
+            if !guests.iter().any(|guest| guest.id == id && guest.has_registers) {
+                break;
+            }
+            let is_lacking = |it: &Step| !it.informed.contains(&hosts.get(id).1) && !it.is_awake(id, hosts);
+            let before = launch.predecessors.iter().map(|&ticket| StepKey { ticket, ..key });
+            unseen
+                .extend(before.filter(|it| self.steps.get(it).is_some_and(is_lacking) && behind.insert(*it)));
+        }
+        behind.into_iter().collect()
+    }
+
+    /// Notes which host has filled a receive that was late at a seat. If that is a backup's, it stays awake.
+    fn keep_awake(&mut self, (key, at): (StepKey, usize), part: MachineId, host: MachineId) {
+        let cover = &self.covers[&self.steps[&key].launch.plan];
+        let (hosts, patience) = (&cover.hosts, cover.patience_of(at));
         let Some(&id) = hosts.of(part).iter().find(|&&id| hosts.get(id).0.host == host) else { return };
         let keys = self.steps_asleep(id, key, patience.steps_awake());
         if keys.len() >= STEPS_TOGETHER || !self.steps_asleep(id, key, STEPS_TOGETHER).is_empty() {
@@ -327,6 +417,9 @@ impl Backups {
 
     fn wake(&mut self, id: BackupId, mut keys: Vec<StepKey>, is_own_finding: bool) {
         let (mut audience, first_order) = (BTreeSet::new(), self.orders.len());
+        keys.extend(self.steps_behind(id, &keys));
+        keys.sort_unstable();
+        let mut beside = BTreeMap::<_, Vec<_>>::new();
         keys.retain(|key| {
             let Some(step) = self.steps.get_mut(key) else { return false };
             let Cover { hosts, guests, tallies, .. } =
@@ -340,7 +433,10 @@ impl Backups {
                 Probe::BackupWoken.hit();
                 tally_of(tallies, backup.part).repeated += 1;
                 self.orders.push_back(Order::Run(seat, step.launch.clone().into()));
-                let (_, senders) = &guests[usize::from(seat.0) - 1];
+                // The replicas on a post's home are late too, and the spare needs their gradients.
+                let replicas = step.next_asleep(backup.part.home(), hosts).filter(|_| backup.part.is_post());
+                replicas.into_iter().for_each(|other| beside.entry(other).or_default().push(*key));
+                let Guest { senders, .. } = &guests[usize::from(seat.0) - 1];
                 audience.extend(senders.iter().filter(|&&sender| is_present(&step.launch, sender)));
             } else if is_own_finding {
                 audience.insert(backup.host);
@@ -354,6 +450,7 @@ impl Backups {
         for machine in audience {
             self.orders.insert(first_order, Order::Tell(machine, id, keys.clone()));
         }
+        beside.into_iter().for_each(|(other, keys)| self.wake(other, keys, true));
     }
 
     /// Forgets all but the digests of the steps that have ended.
@@ -362,15 +459,16 @@ impl Backups {
         self.deadlines.retain(|&(key, ..), _| is_live(key));
         for (key, Step { launch, woken, arrivals, .. }) in self.steps.extract_if(.., |&key, _| !is_live(key))
         {
-            let Cover { hosts, inlets, patience, tallies, .. } =
+            let Cover { hosts, inlets, patience, judges, tallies, .. } =
                 self.covers.get_mut(&launch.plan).expect("its steps go with it");
-            if !inlets[0].parts.is_empty() && !arrivals[0].lacks_any() {
-                let is_sender = |id: &&BackupId| inlets[0].parts.contains(&hosts.get(**id).0.part);
-                patience
-                    .note_repeated(woken.iter().filter(is_sender).count() as f64 / inlets[0].senders as f64);
-                let replaced = arrivals[0].statuses(&inlets[0]).filter(|it| it.first != Some(it.part));
+            for &at in judges.iter().filter(|&&at| !arrivals[at].lacks_any()) {
+                let is_sender = |id: &&BackupId| inlets[at].parts.contains(&hosts.get(**id).0.part);
+                patience[at]
+                    .note_repeated(woken.iter().filter(is_sender).count() as f64 / inlets[at].senders as f64);
+                let replaced =
+                    arrivals[at].statuses(&inlets[at]).filter(|it| it.first != Some(it.part.home()));
                 let replaced = BTreeSet::from_iter(replaced.map(|status| status.part));
-                for &part in &inlets[0].parts {
+                for &part in &inlets[at].parts {
                     let tally = tally_of(tallies, part);
                     tally.transfers += 1;
                     tally.from_backups += u64::from(replaced.contains(&part));

@@ -4,10 +4,11 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use proptest::prelude::*;
-use stepwise_graph::NodeId;
 use stepwise_graph::ops::BinaryOp;
+use stepwise_graph::{NodeId, Pure};
 use stepwise_program::{
-    Action, Backup, EdgeId, Instruction, MachineId, MachinePlan, Place, Program, Repeats, Slot, TaskId,
+    Action, Backup, EdgeId, Instruction, MachineId, MachinePlan, Place, Program, Register, Repeats, Slot,
+    TaskId,
 };
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::control::{
@@ -27,6 +28,8 @@ const PLAN: PlanId = PlanId(1);
 const ROOT: u32 = 0;
 const LEAVES: [u32; 4] = [1, 2, 3, 4];
 const SOURCE: u32 = 5;
+/// That of the source, if it is a post.
+const SPARE: u32 = 1;
 const MILLISECOND: i64 = 1_000_000;
 
 thread_local!(static NOW: Cell<i64> = const { Cell::new(0) });
@@ -88,6 +91,37 @@ fn part(machine: u32) -> MachinePlan {
     part
 }
 
+/// The source's part as a post. It ignores its feed once it can count by itself, from what the step two before has kept.
+fn post() -> MachinePlan {
+    let (two, register) = (Pure::Constant(Tensor::from_slice(&[1], &[2i64]).unwrap()), Register(0));
+    let count = [
+        receive(&[0]),
+        (Action::Compute(two), vec![], vec![1]),
+        (Action::Recall { register, steps_back: 2 }, vec![0], vec![2]),
+        (Action::Compute(BinaryOp::Add.into()), vec![2, 1], vec![3]),
+        (Action::Keep(register), vec![3], vec![]),
+        (Action::Compute(BinaryOp::Sub.into()), vec![3, 1], vec![4]),
+    ];
+    let agent = program(count.into_iter().chain(LEAVES.map(|to| send(agent(to), 1, &[4]))));
+    MachinePlan { agent, ..part(SOURCE) }
+}
+
+/// A machine's part, in a plan in which the source is a post.
+fn part_beside_post(machine: u32) -> MachinePlan {
+    let (mut part, source) = (part(machine), MachineId(SOURCE));
+    if machine == SOURCE {
+        return MachinePlan { parent: part.parent, ..MachinePlan::default() };
+    }
+    part.repeats.senders.iter_mut().filter(|it| **it == source).for_each(|it| *it = source.post());
+    for instruction in &mut part.agent.instructions {
+        match &mut instruction.action {
+            Action::Send { to, .. } if *to == agent(SOURCE) => *to = Place::Agent(source.post()),
+            _ => {}
+        }
+    }
+    part
+}
+
 struct Bench {
     machines: Vec<(Agent, Task)>,
     /// By sender and receiver.
@@ -100,8 +134,23 @@ struct Bench {
 impl Bench {
     /// Each leaf's backup is on the next leaf.
     fn new(is_always_awake: bool) -> Self {
+        Self::with(is_always_awake, false)
+    }
+
+    fn with(is_always_awake: bool, has_post: bool) -> Self {
         let backup = |leaf| Backup { part: MachineId(leaf), host: MachineId(leaf % 4 + 1), is_always_awake };
-        let (backups, excused) = (LEAVES.map(backup).to_vec(), BTreeSet::from(LEAVES.map(MachineId)));
+        let (mut backups, mut excused) = (LEAVES.map(backup).to_vec(), BTreeSet::from(LEAVES.map(MachineId)));
+        if has_post {
+            let of_post =
+                |host| Backup { part: MachineId(SOURCE).post(), host: MachineId(host), is_always_awake };
+            backups.extend([SOURCE, SPARE].map(of_post));
+            excused.insert(MachineId(SOURCE));
+        }
+        let part = |id| match (has_post, MachineId(id).is_post()) {
+            (_, true) => post(),
+            (true, _) => part_beside_post(id),
+            _ => part(id),
+        };
         let start = |id: u32| {
             let mut agent = Agent::new([Incarnation(0)]).with_clock(|| NOW.get());
             let (machine, (cluster, term, store, leader, masters)) = (MachineId(id), Default::default());
@@ -151,7 +200,8 @@ impl Bench {
 
     fn launch(&mut self, absent: &[u32]) {
         self.launched += 1;
-        let (versions, shard_versions, predecessors, tenant) = Default::default();
+        let (versions, shard_versions, tenant) = Default::default();
+        let predecessors = (1..self.launched).rev().take(3).map(Ticket).collect();
         let launch = Launch {
             key: key(self.launched),
             plan: PLAN,
@@ -398,15 +448,61 @@ fn hosts_that_send_different_bits_are_named_even_after_the_commit() {
     assert_eq!(Vec::from_iter(found), [&Report::Disagreed(wanted)]);
 }
 
+#[test]
+fn a_spare_goes_on_from_the_registers_that_it_was_sent_and_the_home_catches_up_from_the_spare_s() {
+    let mut bench = Bench::with(false, true);
+    for frozen in [SPARE, SOURCE, SPARE, SOURCE] {
+        bench.frozen = [frozen].into();
+        for _ in 0..6 {
+            bench.launch(&[]);
+            bench.wait(1_000);
+            bench.heartbeats();
+            assert_eq!(bench.staged().len() as u64, bench.launched);
+        }
+        bench.frozen.clear();
+        bench.settle();
+    }
+    assert!(!bench.reports.iter().any(|it| matches!(it, Report::LacksRegisters(..))));
+    bench.finish();
+}
+
+#[test]
+fn a_spare_that_stands_in_first_runs_the_earlier_steps_whose_registers_it_lacks() {
+    let mut bench = Bench::with(false, true);
+    bench.frozen.insert(SOURCE);
+    (0..5).for_each(|_| bench.launch(&[]));
+    bench.launch(&[SOURCE]);
+    bench.settle();
+    assert_eq!(bench.staged().len(), 6);
+    bench.finish();
+}
+
+#[test]
+fn a_host_that_has_missed_a_step_s_registers_says_so_until_the_other_has_sent_it_enough() {
+    let mut bench = Bench::with(false, true);
+    let lacks = |bench: &mut Bench, absent: &[u32]| {
+        bench.reports.retain(|it| !matches!(it, Report::LacksRegisters(..)));
+        bench.launch(absent);
+        bench.wait(60_000);
+        bench.heartbeats();
+        assert_eq!(bench.staged().len() as u64, bench.launched);
+        bench.reports.contains(&Report::LacksRegisters(key(bench.launched), MachineId(SOURCE).post()))
+    };
+    let found = [&[][..], &[SOURCE], &[], &[], &[]].map(|absent| lacks(&mut bench, absent));
+    assert_eq!(found, [false, false, false, true, false]);
+    bench.finish();
+}
+
 proptest! {
-    /// One leaf stays frozen at the end, and its neighbours have been.
+    /// One machine stays frozen at the end, and the others have been.
     #[test]
     fn every_step_is_staged_whatever_the_order_and_the_freezes(
         is_paired: bool,
+        has_post: bool,
         moves in prop::collection::vec((0..40u8, any::<usize>()), 0..600),
-        last_frozen in 1..=4u32,
+        last_frozen in 1..=SOURCE,
     ) {
-        let mut bench = Bench::new(is_paired);
+        let mut bench = Bench::with(is_paired, has_post || last_frozen == SOURCE);
         for (kind, choice) in moves {
             let machine = 1 + (choice % SOURCE as usize) as u32;
             match kind {
@@ -419,8 +515,11 @@ proptest! {
             }
         }
         bench.frozen = [last_frozen].into();
-        bench.wait(60_000);
-        bench.heartbeats();
+        // A backup that has just been woken may find another part late.
+        for _ in 0..1 + 2 * usize::from(has_post || last_frozen == SOURCE) {
+            bench.wait(60_000);
+            bench.heartbeats();
+        }
         prop_assert_eq!(bench.staged().len() as u64, bench.launched);
         bench.finish();
     }

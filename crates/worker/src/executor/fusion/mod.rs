@@ -61,6 +61,10 @@ impl Tables {
         Self { plain: Arc::new(plain), stage: Stage::Watching(0, None), wrong_guesses: 0 }
     }
 
+    pub fn plain(&self) -> &Arc<Table> {
+        &self.plain
+    }
+
     /// The table for a step, and what the step starts out with to tell. A trace shows every operation.
     pub fn choose(&self, is_traced: bool) -> (&Arc<Table>, Observation) {
         match &self.stage {
