@@ -137,7 +137,7 @@ def test_a_spoilt_disk_costs_the_steps_since_the_save_and_gives_no_wrong_row(tmp
                 assert model.train(index, index + 1) == [losses[index]]
         session.acknowledge(lost.value)
         assert model.train(150, 350) == losses[150:] and model.state() == state
-        assert any("(--disk) has lost some" in it.read_text() for it in cluster.data.rglob("*.log"))
+        assert any("--disk) has lost some" in it.read_text() for it in cluster.data.rglob("*.log"))
 
 
 @pytest.mark.parametrize("fault", ["broken", "corrupt"])

@@ -30,8 +30,6 @@ const TRANSFER_BYTES: usize = 16 << 10;
 const LEAST_GROWTH_BYTES: u64 = 4 << 20;
 /// Rows take up to this many times their size on disk, with their checksums and the garbage among them.
 const BYTES_A_ROW_BYTE: u64 = 2;
-/// A task has on disk at most this many times its memory, since each row there leaves an entry in an index.
-const MOST_DISK_A_MEMORY: u64 = 16;
 
 /// How often a busy task with a disk asks the kernel how much memory it has.
 const MEASURE_EVERY: Duration = Duration::from_millis(10);
@@ -47,7 +45,8 @@ pub(super) fn with_room_on(folder: &Path, mut tasks: Vec<TaskSpec>) -> io::Resul
     let holders = Vec::from_iter(tasks.iter_mut().filter(|task| task.kind == TaskKind::Parameter));
     let share = space.f_bavail * space.f_frsize / BYTES_A_ROW_BYTE / holders.len().max(1) as u64;
     for task in holders {
-        let room = share.clamp(task.memory_bytes, task.memory_bytes.saturating_mul(MOST_DISK_A_MEMORY));
+        let room =
+            share.clamp(task.memory_bytes, task.memory_bytes.saturating_mul(TaskSpec::MOST_DISK_A_MEMORY));
         (task.disk_bytes, task.memory_bytes) = (room - task.memory_bytes, room);
     }
     Ok(tasks)

@@ -29,6 +29,7 @@ mod stages;
 mod store;
 mod store_shares;
 mod task;
+mod temporary_disk;
 mod threads;
 mod throttle;
 mod timesheet;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use stepwise_fabric::local::{BusyCores, Channel, Layout, RegionPool, Segment, TaskSignals};
 use stepwise_trace::lag::RecentDelays;
-use stepwise_worker::{FromTask, Paging, Task, TaskOutput, ToTask};
+use stepwise_worker::{FromTask, Task, TaskOutput, ToTask};
 
 use super::affinity::WakeCore;
 use super::data::DataReader;
@@ -23,6 +23,7 @@ use super::main_thread::{MainThreadWatch, Waits};
 use super::pace::Pace;
 use super::stages::{StageSetup, Stages};
 use super::store::{Outcome, StoreThreads};
+use super::temporary_disk::TemporaryDisk;
 use super::throttle::Throttle;
 use super::timesheet::{Timesheet, note_time};
 use super::{TICK, WorkerError, luck};
@@ -185,14 +186,16 @@ impl TaskProcess {
         let helpers = busy_cores.map(|busy| Helpers::new(busy, index));
         let spawner = super::threads::spawner(helpers.clone(), worked, move || ringer.wake_by_ref());
         let memory_bytes = usize::try_from(setup.memory_bytes).unwrap_or(usize::MAX);
-        let disk = setup.disk.clone().map(DirectDisk::open).transpose()?;
-        let paging = disk.map(|disk| Paging::new(Arc::new(disk), memory_bytes));
+        let task = match setup.disk.clone() {
+            Some(folder) => {
+                stepwise_tensor::spill_to(folder.clone());
+                Task::default().with_disk(Arc::new(DirectDisk::open(folder)?), Some(memory_bytes))
+            }
+            None => Task::default().with_disk(Arc::new(TemporaryDisk), None),
+        };
         Ok(Self {
-            gauge: paging.as_ref().map(|_| Gauge::new(pool.clone())).transpose()?,
-            task: Task::default()
-                .with_clock(super::clock)
-                .with_disk(paging)
-                .isolating_users(memory_bytes, spawner),
+            gauge: setup.disk.as_ref().map(|_| Gauge::new(pool.clone())).transpose()?,
+            task: task.with_clock(super::clock).isolating_users(memory_bytes, spawner),
             store: StoreThreads::new(waker.clone(), setup.memory_bytes),
             data: DataReader::new(
                 stepwise_data::Roots::default().allow(&setup.read_roots)?,

@@ -54,6 +54,8 @@ pub struct TaskSpec {
 impl TaskSpec {
     /// Shards that are elastic or on disk grow until a task's shards take this many hundredths of its memory.
     pub const SHARDS_PERCENT: u64 = 75;
+    /// A task has on disk at most this many times its memory, since each row there leaves an entry in an index.
+    pub const MOST_DISK_A_MEMORY: u64 = 16;
 
     /// What steps have of so many bytes that its shards leave.
     pub fn room_for_steps(&self, free_bytes: u64) -> u64 {

@@ -51,6 +51,6 @@ impl Device {
     }
 
     pub(crate) fn note_loss(&self, why: impl std::fmt::Display) {
-        self.loss.get_or_init(|| format!("the disk for rows (--disk) has lost some: {why}"));
+        self.loss.get_or_init(|| format!("the task's disk (TMPDIR, or --disk) has lost some rows: {why}"));
     }
 }

@@ -12,22 +12,21 @@ mod changes;
 #[cfg(test)]
 mod compaction_tests;
 mod disk;
-mod eviction;
 mod fake_disk;
 mod growth;
 mod inputs;
 mod invariants;
+mod large_update;
 mod layer;
 mod lending;
 mod marks;
 mod past;
-mod replaced;
 mod rewind;
 mod scatter;
 mod selection;
+mod shelving;
 mod snapshot;
 mod sparse;
-mod spill;
 #[cfg(test)]
 mod tests;
 mod unsent;
@@ -49,15 +48,16 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError};
 pub use self::bitmap::Bitmap;
 use self::changes::Changes;
 pub use self::disk::{Disk, File, Request};
-pub use self::eviction::PinnedBytes;
 pub use self::fake_disk::{DiskFault, FakeDisk};
+pub use self::large_update::LargeUpdate;
+use self::layer::Shelf;
 pub use self::layer::{FirstRows, Origin, Volume};
 pub use self::marks::Marks;
 use self::past::{Overwritten, SpareRoom, Wanted};
 pub use self::selection::{COMPACTION_CYCLE, COMPACTION_SLICES, Run, Selection};
-use self::snapshot::{Eviction, Snapshot};
+pub use self::shelving::{Candidate, Old, OldBytes};
+use self::snapshot::Snapshot;
 pub use self::sparse::Packing;
-pub use self::spill::SpilledWrite;
 pub use self::unsent::RowBatch;
 use self::unsent::Unsent;
 pub use self::value::Value;
@@ -105,13 +105,13 @@ struct Write {
     after: Version,
     /// In the order that it happened.
     overwritten: VecDeque<Overwritten>,
-    /// The position of the one that is on its way to disk, and how far it has come.
-    spilling: Option<Box<(usize, Eviction)>>,
+    /// The position of the one that is on its way to disk, and what it has there so far.
+    shelving: Option<Box<(usize, Shelf)>>,
 }
 
 impl Write {
     fn new(before: Version, after: Version, overwritten: VecDeque<Overwritten>) -> Self {
-        Self { before, after, overwritten, spilling: None }
+        Self { before, after, overwritten, shelving: None }
     }
 }
 
@@ -218,10 +218,12 @@ impl Shard {
     /// kept only for a quick rollback.
     pub fn past_bytes(&self) -> (usize, usize) {
         let listed: usize = self.overwritten_since(0).map(Overwritten::listed_rows).sum();
+        let indexes: usize =
+            self.overwritten_since(0).filter_map(Overwritten::shelf).map(Shelf::memory_bytes).sum();
         let of_snapshots = |is_optional| -> usize {
             self.snapshots.iter().filter(|kept| kept.is_optional == is_optional).map(Snapshot::bytes).sum()
         };
-        (listed * size_of::<usize>() + of_snapshots(false), of_snapshots(true))
+        (listed * size_of::<usize>() + indexes + of_snapshots(false), of_snapshots(true))
     }
 
     /// How much the snapshots and loaded values that have ended since the last call had taken from the allocator.
@@ -247,7 +249,7 @@ impl Shard {
         if needed > reserved {
             let room = Reservation::of(needed - reserved).inspect_err(|_| {
                 let growing =
-                    self.snapshots.iter_mut().skip(UNRESERVED_SNAPSHOTS).filter(|it| it.whole.is_none());
+                    self.snapshots.iter_mut().skip(UNRESERVED_SNAPSHOTS).filter(|it| !it.is_whole());
                 growing.for_each(|kept| kept.hinders_writes = true);
             })?;
             self.snapshot_room.push_back((version, room));
@@ -291,22 +293,27 @@ impl Shard {
     /// It is also `None` if there is no memory for a copy of a value that is not one tensor.
     pub fn read(&self, version: Version) -> Option<Tensor> {
         let (newer, snapshot) = self.past(version)?;
+        if self.is_sparse() {
+            let replaced = || match self.overwritten_since(newer).last()? {
+                Overwritten::Whole(old) => Some(Ok(old.clone())),
+                other => other.shelf().map(Shelf::to_tensor),
+            };
+            return snapshot
+                .and_then(Snapshot::packing)
+                .or_else(replaced)
+                .unwrap_or_else(|| self.value.to_tensor())
+                .ok();
+        }
+        if snapshot.is_some_and(Snapshot::has_shelves) {
+            let mut whole = self.value.room_for_all().ok()?;
+            return self
+                .copy(version, &Wanted::Range(0..self.value.rows()), whole.bytes_mut())
+                .map(|()| whole);
+        }
         let mut value = Value::from(self.value.to_tensor().ok()?);
-        for overwritten in self.overwritten_since(newer) {
-            value.undo(overwritten);
-        }
-        if let Some(snapshot) = snapshot {
-            self.go_back_to(snapshot, &mut value);
-        }
+        self.overwritten_since(newer).for_each(|overwritten| value.undo(overwritten));
+        snapshot.inspect(|kept| kept.put_back(&mut value));
         value.to_tensor().ok()
-    }
-
-    /// Turns the oldest unfolded value into a snapshot's.
-    fn go_back_to(&self, snapshot: &Snapshot, value: &mut Value) {
-        match snapshot.whole.as_ref().filter(|_| self.is_sparse()) {
-            Some(packing) => *value = packing.clone().into(),
-            None => snapshot.put_back(value),
-        }
     }
 
     /// Some rows as of `version`, shaped as `ids` and then a row, or `None` if it does not hold that version.
@@ -318,7 +325,8 @@ impl Shard {
             let rows = self.local_rows(ids)?;
             let shape = [ids.shape(), self.value.row_shape()].concat();
             let mut out = Tensor::scratch(self.value.dtype(), &shape)?;
-            if let Some(packing) = self.sparse_rows.and_then(|_| self.read(version)) {
+            if self.is_sparse() {
+                let packing = self.read(version).ok_or_else(unreadable)?;
                 Packing::of(&packing).gather(rows.iter().map(|row| self.first_row + row), out.bytes_mut());
                 return Ok(out);
             }
@@ -423,9 +431,9 @@ impl Shard {
     #[must_use]
     pub fn restore(&mut self, old: Version, new: Version) -> bool {
         let Some((newer, snapshot)) = self.past(old) else { return false };
-        // Reading a whole shard back from disk would pause the task, and a load does not.
-        if snapshot.and_then(|kept| kept.whole.as_ref()).is_some_and(Tensor::is_spilled)
-            || self.overwritten_since(newer).any(|it| matches!(it, Overwritten::Spilled { .. }))
+        // Reading rows back from disk would pause the task, and a load does not.
+        if snapshot.is_some_and(Snapshot::has_shelves)
+            || self.overwritten_since(newer).any(|it| it.shelf().is_some())
         {
             return false;
         }
@@ -433,7 +441,10 @@ impl Shard {
         Probe::ShardRewound.hit_if(self.head != old);
         let mut value = std::mem::take(&mut self.value);
         if let Some(snapshot) = self.snapshots.iter().find(|kept| kept.version == old) {
-            self.go_back_to(snapshot, &mut value);
+            match snapshot.whole.as_ref().filter(|_| self.is_sparse()) {
+                Some(packing) => value = packing.clone().into(),
+                None => snapshot.put_back(&mut value),
+            }
         }
         let restored = Self::loaded(self.first_row, value, new, self.changes.written());
         *self = Self { sparse_rows: self.sparse_rows, ..restored };
@@ -621,22 +632,22 @@ impl Shard {
         while self.writes.len() > newer && *budget > 0 {
             let last = self.writes.back_mut().expect("there is a newer write");
             self.head = last.before;
-            if let Some(Overwritten::Spilled { old, rows }) = last.overwritten.back_mut()
-                && let width = old.row_bytes().max(1)
-                && *rows > budget.div_ceil(width)
+            // A sparse shard's values differ in size, and cannot be put back in place.
+            if let Some(Overwritten::Shelved { shelf, undone }) = last.overwritten.back_mut()
+                && self.sparse_rows.is_none()
             {
-                let left = *rows - budget.div_ceil(width);
-                let span = left * old.row_bytes()..*rows * old.row_bytes();
-                self.value.put_range(left, &old.bytes()[span]);
-                self.unsent.iter_mut().for_each(|unsent| unsent.rows.set_all());
-                (*rows, *budget, self.is_partly_written) = (left, 0, true);
-                Probe::WriteUndoneInSlices.hit();
-                return;
+                let rows = self.value.unshelve(shelf, *undone, *budget);
+                (*undone, *budget) = (rows.end, budget.saturating_sub(rows.len() * self.value.row_bytes()));
+                self.unsent.iter_mut().for_each(|unsent| shelf.mark_within(rows.clone(), &mut unsent.rows));
+                if Probe::WriteUndoneInSlices.hit_if(rows.end < self.value.rows()) {
+                    (*budget, self.is_partly_written) = (0, true);
+                    return;
+                }
             }
             let overwritten = last.overwritten.pop_back();
             self.is_partly_written = self.writes.pop_back_if(|write| write.overwritten.is_empty()).is_none();
             if let Some(overwritten) = overwritten {
-                *budget = budget.saturating_sub(overwritten.cost() + overwritten.spilled_bytes());
+                *budget = budget.saturating_sub(overwritten.cost());
                 self.put_back(&overwritten);
             }
             Probe::WriteUndoneInSlices.hit_if(self.is_partly_written && *budget == 0);
@@ -646,10 +657,9 @@ impl Shard {
     }
 
     fn put_back(&mut self, overwritten: &Overwritten) {
-        self.value.undo(overwritten);
-        if let Some(value) = self.value.tensor_mut().filter(|it| it.is_spilled()) {
-            *value = Tensor::from_bytes(value.dtype(), value.shape(), value.bytes())
-                .expect("it was in memory before");
+        match overwritten.shelf().filter(|_| self.is_sparse()) {
+            Some(shelf) => self.value = shelf.to_tensor().expect("it was in memory before").into(),
+            None => self.value.undo(overwritten),
         }
         self.unsent.iter_mut().for_each(|unsent| overwritten.mark(&mut unsent.rows));
     }

@@ -1,10 +1,12 @@
 //! What writes overwrote, and rebuilding older versions from it. Rows here count from the shard's first.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use stepwise_tensor::{DType, Result, Tensor, for_each_cold_row, prefetch_output, with_row_bytes};
 
 use super::bitmap::Bitmap;
+use super::layer::Shelf;
 
 /// What one update replaced.
 pub(super) enum Overwritten {
@@ -14,11 +16,10 @@ pub(super) enum Overwritten {
         rows: Vec<usize>,
         bytes: Bytes,
     },
-    /// `old` is on disk, and only its first `rows` count. The update has not changed the others. Those are all of the shard's
-    /// rows, unless it is being staged or undone.
-    Spilled {
-        old: Tensor,
-        rows: usize,
+    /// The update has changed no row that the shelf lacks. Those before `undone` have been put back.
+    Shelved {
+        shelf: Arc<Shelf>,
+        undone: usize,
     },
 }
 
@@ -71,6 +72,14 @@ impl SpareRoom {
 }
 
 impl Overwritten {
+    pub(super) fn shelved(shelf: Shelf) -> Self {
+        Self::Shelved { shelf: Arc::new(shelf), undone: 0 }
+    }
+
+    pub(super) fn shelf(&self) -> Option<&Shelf> {
+        if let Self::Shelved { shelf, .. } = self { Some(shelf) } else { None }
+    }
+
     pub(super) fn listed_rows(&self) -> usize {
         if let Self::Rows { rows, .. } = self { rows.len() } else { 0 }
     }
@@ -81,19 +90,11 @@ impl Overwritten {
         if let Self::Rows { rows, bytes } = self { bytes.len() + rows.len() * MISS_BYTES } else { 0 }
     }
 
-    /// What an undo must also read from disk. A fold only takes the file over.
-    pub(super) fn spilled_bytes(&self) -> usize {
-        if let Self::Spilled { old, rows } = self { rows * old.row_bytes() } else { 0 }
-    }
-
     /// Undoes it in `out`, which holds only the `wanted` rows.
     pub(super) fn put_back_in(&self, wanted: &Wanted, out: &mut [u8], width: usize) {
         match self {
             Self::Whole(old) => wanted.copy(old, out),
-            Self::Spilled { old, rows } => {
-                let (on_disk, count) = wanted.before(*rows);
-                on_disk.copy(old, &mut out[..count * width]);
-            }
+            Self::Shelved { shelf, .. } => shelf.put_back_in(wanted, out),
             Self::Rows { rows, bytes } => {
                 let span = wanted.span();
                 // One comparison, which nearly always fails, in place of two that are hard to predict.
@@ -107,7 +108,8 @@ impl Overwritten {
 
     pub(super) fn mark(&self, changed: &mut Bitmap) {
         match self {
-            Self::Whole(_) | Self::Spilled { .. } => changed.set_all(),
+            Self::Whole(_) => changed.set_all(),
+            Self::Shelved { shelf, .. } => shelf.mark(changed),
             Self::Rows { rows, .. } => changed.set_each(rows),
         }
     }
@@ -126,20 +128,6 @@ impl Wanted<'_> {
             Self::Range(ref range) => range.clone(),
             Self::Ascending(rows) => {
                 rows.first().zip(rows.last()).map_or(0..0, |(&first, last)| first..last + 1)
-            }
-        }
-    }
-
-    /// Those that come before row `end`, and how many they are.
-    fn before(&self, end: usize) -> (Self, usize) {
-        match *self {
-            Self::Range(ref range) => {
-                let range = range.start.min(end)..range.end.min(end);
-                (Self::Range(range.clone()), range.len())
-            }
-            Self::Ascending(rows) => {
-                let count = rows.partition_point(|&row| row < end);
-                (Self::Ascending(&rows[..count]), count)
             }
         }
     }

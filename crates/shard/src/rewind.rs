@@ -2,7 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::past::{Overwritten, copy_row, gather};
+use super::past::{Overwritten, Wanted, copy_row, gather};
 use super::snapshot::Snapshot;
 
 /// Turns `out`, which holds `rows` of the newest version, into the same rows of an older one.
@@ -14,16 +14,16 @@ pub(super) fn rewind_rows<'a>(
 ) {
     let Some(width) = out.len().checked_div(rows.len()) else { return };
     let mut older: FxHashMap<usize, &[u8]> = FxHashMap::default();
-    let (mut whole, mut wanted) = (None, None);
+    let mut wanted = None;
     for overwritten in newest_first {
         match overwritten {
             Overwritten::Whole(old) => {
                 older.clear();
-                whole = Some(old);
+                gather(old, rows, out);
             }
-            Overwritten::Spilled { old, rows: end } => {
-                let on_disk = rows.iter().filter(|&row| row < end);
-                older.extend(on_disk.map(|&row| (row, &old.bytes()[row * width..][..width])));
+            Overwritten::Shelved { shelf, .. } => {
+                older.retain(|&row, _| !shelf.has(row));
+                shelf.put_back_in(&Wanted::Ascending(rows), out);
             }
             Overwritten::Rows { rows: written, bytes } => {
                 // The map must not grow with the writes, which may be far larger than the read.
@@ -33,20 +33,10 @@ pub(super) fn rewind_rows<'a>(
             }
         }
     }
-    if let Some(old) = snapshot.and_then(|snapshot| snapshot.whole.as_ref()) {
-        older.clear();
-        whole = Some(old);
-    }
-    if let Some(old) = whole {
-        gather(old, rows, out);
-    }
-    if older.is_empty() && snapshot.is_none() {
-        return;
-    }
-    for (position, row) in rows.iter().enumerate() {
-        let pinned = snapshot.and_then(|kept| kept.get(*row));
-        if let Some(old) = pinned.or_else(|| older.get(row).copied()) {
-            copy_row(out, position, old, 0, width);
+    if !older.is_empty() {
+        for (position, row) in rows.iter().enumerate() {
+            older.get(row).inspect(|old| copy_row(out, position, old, 0, width));
         }
     }
+    snapshot.inspect(|kept| kept.put_back_rows(rows, out));
 }

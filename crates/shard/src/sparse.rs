@@ -242,6 +242,8 @@ mod tests {
     use stepwise_protocol::step::Watermark;
 
     use super::*;
+    use crate::Old;
+    use crate::tests::shelve;
 
     const OWN: Range<usize> = 10..30;
 
@@ -279,9 +281,9 @@ mod tests {
             for (ticket, (ids, x, bytes)) in (1..).zip(writes) {
                 shard.stage(version(ticket), &[UpdateKind::ScatterAdd], &mut operands(UpdateKind::ScatterAdd, &ids, x))?;
                 expected.push(bytes_of(&shard, ticket));
-                shard.spill_replaced_slice(1 + bytes)?;
+                shelve(&mut shard, Old::Replaced, 1 + bytes);
             }
-            while shard.spill_replaced_slice(24)? {}
+            while shelve(&mut shard, Old::Replaced, 24) {}
             prop_assert_eq!(shard.replaced_bytes().count(), 0);
             for (ticket, expected) in expected.iter().enumerate().rev() {
                 prop_assert_eq!(&bytes_of(&shard, ticket as u64), expected);
@@ -307,7 +309,7 @@ mod tests {
                 let passed = Watermark { committed: Ticket(ticket.saturating_sub(2)), pins: [Ticket(pin)].into(), ..Watermark::default() };
                 pair.iter_mut().for_each(|it| it.fold(&passed));
                 if evicts {
-                    pair.iter_mut().try_for_each(|it| it.evict_slice(1 << 10))?;
+                    pair.iter_mut().for_each(|it| _ = shelve(it, Old::PinnedVersion, 1 << 10));
                 }
                 for old in (0..=ticket).map(version) {
                     prop_assert_eq!(answers(&pair[0], old), answers(&pair[1], old));
@@ -317,7 +319,7 @@ mod tests {
             for shard in &mut pair {
                 // A version that has gone to disk is loaded instead, and the two kinds evict at different times.
                 let is_on_disk = shard.snapshots.iter().any(|it| {
-                    it.version == version(pin) && it.whole.as_ref().is_some_and(Tensor::is_spilled)
+                    it.version == version(pin) && it.has_shelves()
                 });
                 prop_assert!(evicts || !is_on_disk);
                 let restored = shard.restore(version(pin), version(99));

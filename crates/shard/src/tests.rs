@@ -66,6 +66,38 @@ fn spilled(values: &[i64]) -> Tensor {
     tensor
 }
 
+pub(crate) fn volume() -> Volume {
+    Volume::new(Arc::new(FakeDisk::default()))
+}
+
+/// Moves more of the best candidate of this kind to disk. False if there is none.
+pub(crate) fn shelve(shard: &mut Shard, kind: Old, bytes: usize) -> bool {
+    let best = shard.candidates().into_iter().filter(|it| it.kind == kind).min();
+    best.inspect(|&it| shard.shelve(&volume(), it, bytes).unwrap()).is_some()
+}
+
+/// As a task stages a write: its large updates go by way of a disk, and the others together.
+pub(crate) fn stage(
+    shard: &mut Shard,
+    volume: &Volume,
+    version: Version,
+    kinds: &[UpdateKind],
+    mut inputs: &mut [Tensor],
+) -> Result<()> {
+    if !inputs.iter().any(Tensor::is_spilled) && !shard.value().stays_layered() {
+        return shard.stage(version, kinds, inputs);
+    }
+    for (position, &kind) in (1..).zip(kinds) {
+        let count = if matches!(kind, UpdateKind::Assign | UpdateKind::Add) { 1 } else { 2 };
+        let (own, is_last) = (inputs.split_off_mut(..count).unwrap(), position == kinds.len());
+        match LargeUpdate::of(kind, own, shard.value()) {
+            Some(mut large) => while !shard.stage_large_slice((volume, version), &mut large, 4, is_last)? {},
+            None => shard.stage_slice(version, &[kind], own, is_last)?,
+        }
+    }
+    Ok(())
+}
+
 fn ids(rows: impl IntoIterator<Item = usize>) -> Tensor {
     vector(&rows.into_iter().map(|row| (FIRST + row) as i64).collect::<Vec<_>>())
 }
@@ -106,7 +138,7 @@ proptest! {
                 Move::Write(updates) => {
                     let mut value = versions.last().unwrap().1.clone();
                     let kinds: Vec<_> = updates.iter().map(|update| update.0).collect();
-                    shard.stage(next, &kinds, &mut apply(&mut value, &updates)).unwrap();
+                    stage(&mut shard, &volume(), next, &kinds, &mut apply(&mut value, &updates)).unwrap();
                     versions.push((next, value));
                 }
                 Move::BadWrite => {
@@ -122,8 +154,8 @@ proptest! {
                 }
                 Move::Pin => mark.pins.push(mark.committed),
                 Move::Unpin => drop(mark.pins.pop()),
-                Move::Evict { rows } => shard.evict_slice(8 * rows).unwrap(),
-                Move::Spill { rows } => _ = shard.spill_replaced_slice(8 * rows).unwrap(),
+                Move::Evict { rows } => _ = shelve(&mut shard, Old::PinnedVersion, 8 * rows),
+                Move::Spill { rows } => _ = shelve(&mut shard, Old::Replaced, 8 * rows),
                 Move::Stream { rows } => {
                     prop_assert!(shard.take_unsent(StreamId(2), cursor, 16).is_none());
                     let piece = shard.take_unsent(StreamId(1), cursor, 16 * rows).unwrap().unwrap();
@@ -219,7 +251,9 @@ fn pinned_rows_that_are_spilled_take_no_memory_and_read_the_same() {
         shard.stage(version, &[UpdateKind::ScatterAdd], &mut inputs).unwrap();
         mark.committed = version.ticket;
         shard.fold(&mark);
-        assert!(shard.spill_pinned_rows().unwrap() && !shard.spill_pinned_rows().unwrap());
+        assert!(
+            shelve(&mut shard, Old::PinnedRows, 4 << 20) && !shelve(&mut shard, Old::PinnedRows, 4 << 20)
+        );
         assert!(shard.past_bytes().0 < ROWS * 3);
         assert_eq!(shard.read(pinned), Some(vector(&saved)));
     }
@@ -229,10 +263,8 @@ fn pinned_rows_that_are_spilled_take_no_memory_and_read_the_same() {
     shard.copy_range(pinned, FIRST + ROWS / 2..FIRST + ROWS, rest.bytes_mut()).unwrap();
     assert_eq!(rest, vector(&saved[ROWS / 2..]));
     assert!(shard.past_bytes().0 < ROWS * 3 / 2);
-    while shard.eviction_rank().is_some() {
-        shard.evict_slice(100_000).unwrap();
-    }
-    assert_eq!((shard.past_bytes().0, shard.pinned_bytes().in_memory), (0, 0));
+    while shelve(&mut shard, Old::PinnedVersion, 100_000) {}
+    assert_eq!((shard.past_bytes().0, shard.old_bytes().pinned), (0, 0));
     shard.copy_range(pinned, FIRST + ROWS / 2..FIRST + ROWS, rest.bytes_mut()).unwrap();
     assert_eq!(rest, vector(&saved[ROWS / 2..]));
 }
@@ -364,9 +396,12 @@ impl Spilling {
     /// Stages up to `slices` slices of a write to these rows, or to all. True if that finished it.
     fn stage(&mut self, rows: Option<&[usize]>, most: usize, slices: usize) -> Result<bool> {
         let given = Vec::from_iter((500..).take(rows.map_or(ROWS, <[_]>::len)));
-        let mut write = SpilledWrite::new(rows.map(|rows| ids(rows.to_vec())), &mut spilled(&given));
+        let kind = rows.map_or(UpdateKind::Assign, |_| UpdateKind::ScatterAssign);
+        let inputs = Vec::from_iter(rows.map(|rows| ids(rows.to_vec())).into_iter().chain([spilled(&given)]));
+        let (mut write, volume) = (LargeUpdate::of(kind, &inputs, self.shard.value()).unwrap(), volume());
         for _ in 0..slices {
-            let is_done = self.shard.stage_spilled_slice(Self::version(2), &mut write, most, true)?;
+            let is_done =
+                self.shard.stage_large_slice((&volume, Self::version(2)), &mut write, most, true)?;
             assert_eq!(self.shard.holds(Self::version(2)), is_done);
             if is_done {
                 let mut value = self.known[1].clone();
@@ -514,7 +549,7 @@ proptest! {
         for (updates, [pins, commits, has_room, has_time], other, budget) in turns {
             let (next, mut value) = (version(versions.len(), epoch), versions.last().unwrap().1.clone());
             let kinds = Vec::from_iter(updates.iter().map(|update| update.0));
-            shard.stage(next, &kinds, &mut apply(&mut value, &updates)).unwrap();
+            stage(&mut shard, &volume(), next, &kinds, &mut apply(&mut value, &updates)).unwrap();
             versions.push((next, value));
             mark.pins.extend(pins.then_some(mark.committed));
             mark.committed = if commits { next.ticket } else { mark.committed };

@@ -3,9 +3,9 @@
 use stepwise_graph::UpdateKind;
 use stepwise_tensor::{Result, Tensor, TensorError, sum};
 
+use super::Shard;
 use super::inputs::expect;
 use super::past::Overwritten;
-use super::{Shard, SpilledWrite};
 
 impl Shard {
     /// Takes the update's own inputs from `inputs`, and checks them before changing anything.
@@ -17,18 +17,9 @@ impl Shard {
         let mut next = || inputs.next().ok_or_else(|| TensorError::Mismatch("an input is missing".into()));
         let overwritten = match kind {
             _ if self.is_sparse() => self.update_sparse(kind, next)?,
-            UpdateKind::Assign => match next()? {
-                x if x.is_spilled() => self.apply_spilled(SpilledWrite::new(None, x))?,
-                x => self.replace(x, false)?,
-            },
-            UpdateKind::Add => match next()? {
-                x if x.is_spilled() => self.apply_spilled(SpilledWrite::adding(x))?,
-                x => self.replace(x, true)?,
-            },
-            UpdateKind::ScatterAssign => match (next()?, next()?) {
-                (ids, x) if x.is_spilled() => self.apply_spilled(SpilledWrite::new(Some(ids.clone()), x))?,
-                (ids, x) => self.scatter(ids, x, false)?,
-            },
+            UpdateKind::Assign => self.replace(next()?, false)?,
+            UpdateKind::Add => self.replace(next()?, true)?,
+            UpdateKind::ScatterAssign => self.scatter(next()?, next()?, false)?,
             UpdateKind::ScatterAdd => self.scatter(next()?, next()?, true)?,
             UpdateKind::AssignUpload | UpdateKind::ScatterUpload => {
                 return Err(TensorError::Mismatch("an upload must be read before it is written".into()));
@@ -54,14 +45,14 @@ impl Shard {
             filled
         } else {
             expect(x, dtype, shape)?;
-            std::mem::replace(x, Tensor::scalar(0u8))
+            match x.is_spilled() {
+                true => Tensor::from_bytes(dtype, shape, x.bytes())?,
+                false => std::mem::replace(x, Tensor::scalar(0u8)),
+            }
         };
         let Some(held) = self.value.tensor_mut() else {
-            return self.apply_spilled(if add {
-                SpilledWrite::adding(&mut new)
-            } else {
-                SpilledWrite::new(None, &mut new)
-            });
+            let ids = Vec::from_iter(self.rows().map(|id| id as i64));
+            return self.write_rows(&Tensor::from_slice(&[ids.len()], &ids)?, new.bytes(), add);
         };
         // This copies what another process has only lent, which must not be kept past the step.
         let bytes = new.bytes_mut();

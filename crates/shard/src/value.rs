@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, ensure};
 
-use super::layer::{Base, FirstRows, Origin, Overlay, View, Volume};
+use super::layer::{Base, FirstRows, Origin, Overlay, Shelf, View, Volume};
 use super::past::{self, Overwritten, Wanted};
 
 /// How much is copied at a time between values that are not tensors.
@@ -354,9 +354,7 @@ impl Value {
     /// Puts back what an update replaced.
     pub(super) fn undo(&mut self, overwritten: &Overwritten) {
         match overwritten {
-            Overwritten::Spilled { old, .. } => {
-                self.put_range(0, &old.bytes()[..overwritten.spilled_bytes()])
-            }
+            Overwritten::Shelved { shelf, undone } => _ = self.unshelve(shelf, *undone, usize::MAX),
             Overwritten::Whole(old) => *self = old.clone().into(),
             Overwritten::Rows { rows, bytes } => {
                 let width = self.row_bytes();
@@ -367,23 +365,28 @@ impl Value {
         }
     }
 
+    /// Puts back about so many bytes of a shelf's rows, from `start` on. Gives the rows that it has gone through.
+    pub(super) fn unshelve(&mut self, shelf: &Shelf, start: usize, bytes: usize) -> Range<usize> {
+        let width = self.row_bytes().max(1);
+        let (most, mut end, mut moved) = (bytes.min(MOVED_BYTES).div_ceil(width), start, 0);
+        while end < self.rows() && moved < bytes {
+            let (rows, next) = shelf.next_rows(end, most);
+            let mut values = vec![0; rows.len() * self.row_bytes()];
+            if let (Some(&first), Some(_)) = (rows.first(), shelf.next_row()) {
+                shelf.put_back_in(&Wanted::Range(first..first + rows.len()), &mut values);
+                self.put_range(first, &values);
+            } else {
+                shelf.put_back_in(&Wanted::Ascending(&rows), &mut values);
+                self.put(rows.iter().copied().zip(values.chunks_exact(width)));
+            }
+            (end, moved) = (next, moved + rows.len() * width);
+        }
+        start..end
+    }
+
     /// Its bytes, if it is one tensor.
     pub fn bytes_mut(&mut self) -> Option<&mut [u8]> {
         self.tensor_mut().map(Tensor::bytes_mut)
-    }
-
-    /// Has `change` work on the bytes of consecutive rows.
-    pub(super) fn edit(&mut self, rows: Range<usize>, change: impl FnOnce(&mut [u8])) -> Result<()> {
-        let width = self.row_bytes();
-        if let Some(held) = self.bytes_mut() {
-            change(&mut held[rows.start * width..rows.end * width]);
-            return Ok(());
-        }
-        let mut copy = Tensor::scratch(self.dtype(), &[&[rows.len()], self.row_shape()].concat())?;
-        self.copy(&Wanted::Range(rows.clone()), copy.bytes_mut())?;
-        change(copy.bytes_mut());
-        self.put_range(rows.start, copy.bytes());
-        Ok(())
     }
 
     /// Has a write fail that would take it past so much memory, if it is elastic and has no disk.

@@ -76,6 +76,16 @@ pub fn current() -> Option<Arc<dyn Account>> {
     CURRENT.with_borrow(Clone::clone)
 }
 
+/// The thread's account for the disk, if it has one. Fails unless that admits so many bytes.
+fn disk_account_for(bytes: usize) -> Result<Option<Arc<dyn Account>>> {
+    let account = CURRENT.with_borrow(|account| account.as_ref()?.disk());
+    if let Some(account) = &account {
+        account.admit(bytes)?;
+        crate::spill::disk_space().map_or(Ok(()), |space| account.admit_to_disk(bytes, space))?;
+    }
+    Ok(account)
+}
+
 /// Memory outside any tensor, which is charged to the account of the thread that first asks for some, until this is dropped.
 #[derive(Default)]
 pub struct Reservation {
@@ -88,6 +98,13 @@ impl Reservation {
     pub fn of(bytes: usize) -> Result<Self> {
         let mut reservation = Self::default();
         reservation.add(bytes).map(|()| reservation)
+    }
+
+    /// Reserves so many bytes of the thread's account's share of the disk.
+    pub fn on_disk(bytes: usize) -> Result<Self> {
+        let account = disk_account_for(bytes)?;
+        account.iter().for_each(|account| account.charge(bytes));
+        Ok(Self { account, bytes })
     }
 
     /// Reserves a kernel's scratch space.
@@ -158,12 +175,7 @@ impl Charge {
 
     /// The same, for a buffer on disk.
     pub(crate) fn for_spilled(bytes: usize) -> Result<Self> {
-        let account = CURRENT.with_borrow(|account| account.as_ref()?.disk());
-        if let Some(account) = &account {
-            account.admit(bytes)?;
-            crate::spill::disk_space().map_or(Ok(()), |space| account.admit_to_disk(bytes, space))?;
-        }
-        Self::to(account, bytes)
+        Self::to(disk_account_for(bytes)?, bytes)
     }
 
     #[inline]

@@ -34,4 +34,5 @@ pub use rows::{
     ColdBuffer, ColdWriter, NO_ROW, copy_row, for_each_cold_row, prefetch, prefetch_all, prefetch_end,
     prefetch_far, prefetch_near, prefetch_output, rows_ahead, with_row_bytes,
 };
+pub use spill::{free_file, spill_to, temporary_file};
 pub use tensor::{MAX_RANK, Shape, Tensor};

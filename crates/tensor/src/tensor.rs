@@ -118,13 +118,6 @@ impl Tensor {
         Self::allocate(dtype, shape, Buffer::spilled)
     }
 
-    /// Has a spilled tensor's pages no longer count as this process's memory, until they are next used.
-    pub fn leave_memory(&self) {
-        if self.is_spilled() {
-            crate::spill::unmap_pages(self.buffer.bytes());
-        }
-    }
-
     /// Whether its bytes are those of a [`Self::spilled`] tensor.
     #[inline]
     pub fn is_spilled(&self) -> bool {

@@ -21,6 +21,6 @@ pub use executor::{BatchId, BatchRequest, Clock, Event, Executor, Job, Shards, S
 pub use fragments::SendQueues;
 pub use grants::Grants;
 pub use message::{BackupId, FragmentHead, FromTask, Offer, PeerMessage, StreamMessage, ToTask};
-pub use task::{Paging, PartId, SaveBudget, Task, TaskOutput};
+pub use task::{PartId, SaveBudget, Task, TaskOutput};
 pub use thresholds::Thresholds;
 pub use watchdog::{Activity, Watchdog};

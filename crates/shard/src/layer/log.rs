@@ -36,7 +36,7 @@ const CLEANED_FROM_PERCENT: usize = 150;
 /// At this many hundredths, writes of rows wait for it.
 const MOST_PERCENT: usize = 175;
 /// A record is a checksum, a row's key and then the row.
-const HEADER_BYTES: usize = 4 + size_of::<Key>();
+pub(super) const HEADER_BYTES: usize = 4 + size_of::<Key>();
 /// A log's records are numbered below this.
 pub(super) const MOST_PLACES: u32 = 1 << 31;
 
@@ -137,7 +137,7 @@ fn decode(seed: u32, record: &[u8]) -> Option<(Key, &[u8])> {
 }
 
 fn unusable(error: impl std::fmt::Display) -> TensorError {
-    TensorError::Invalid(format!("the task's disk for rows (--disk) cannot be written: {error}"))
+    TensorError::Invalid(format!("this task's disk (TMPDIR, or --disk) cannot be written: {error}"))
 }
 
 impl Log {
@@ -218,7 +218,7 @@ impl Log {
             bytes.resize(self.segment_bytes, 0);
             let request = self.write_error.is_none().then(|| self.write(number));
             self.unwritten.push_back(Unwritten { segment: number, request });
-            self.collect_writes();
+            self.collect_writes(self.most_in_flight());
         }
         place
     }
@@ -245,9 +245,9 @@ impl Log {
         self.file.write(self.span(segment * self.records).start, bytes)
     }
 
-    /// Lets go of the segments that have been written, and waits while too many have not. It stops at one that has failed.
-    fn collect_writes(&mut self) {
-        while let is_behind = self.unwritten.len() > self.most_in_flight()
+    /// Lets go of the segments that have been written, and waits while more than `most` have not. It stops at one that has failed.
+    fn collect_writes(&mut self, most: usize) {
+        while let is_behind = self.unwritten.len() > most
             && let Some(first) = self.unwritten.front_mut()
             && let Some(request) = first.request.take_if(|it| is_behind || it.is_done())
         {
@@ -260,6 +260,17 @@ impl Log {
                 Err(error) => self.write_error = Some(error.to_string()),
             }
         }
+    }
+
+    /// Waits until every full segment has been written.
+    pub fn flush(&mut self) -> Result<()> {
+        self.collect_writes(0);
+        self.check_room()
+    }
+
+    /// Whether any segment is partly filled.
+    pub fn is_filling(&self) -> bool {
+        !self.open.is_empty()
     }
 
     /// Fails if more rows could be neither written nor kept. It first tries again the writes that have failed.

@@ -67,7 +67,12 @@ fn write(shard: &mut Shard, ticket: u64, kind: UpdateKind, rows: &[usize]) -> st
         UpdateKind::Add => vec![tensor(ROWS)],
         _ => vec![ids(rows), tensor(rows.len())],
     };
-    shard.stage(version(ticket), &[kind], &mut inputs)
+    if kind == UpdateKind::ScatterAssign && ticket.is_multiple_of(4) && shard.value().stays_layered() {
+        let mut file = Tensor::spilled(DType::F32, inputs[1].shape())?;
+        file.bytes_mut().copy_from_slice(inputs[1].bytes());
+        inputs[1] = file;
+    }
+    crate::tests::stage(shard, &crate::tests::volume(), version(ticket), &[kind], &mut inputs)
 }
 
 fn commit(shard: &mut Shard, ticket: u64) {
@@ -222,7 +227,7 @@ fn a_full_disk_refuses_writes_and_loses_nothing() {
         disk.set_fault((100..200).contains(&step).then_some(DiskFault::Full));
         match write(&mut shard, step, UpdateKind::ScatterAdd, &busy_rows(step)) {
             Ok(()) => write(&mut expected, step, UpdateKind::ScatterAdd, &busy_rows(step)).unwrap(),
-            Err(error) => refusals += usize::from(error.to_string().contains("(--disk) cannot be written")),
+            Err(error) => refusals += usize::from(error.to_string().contains("--disk) cannot be written")),
         }
         commit(&mut shard, step);
         shard.read_rows(shard.head(), &ids(&busy_rows(step + 7))).unwrap().unwrap();
@@ -387,4 +392,64 @@ fn a_scan_of_an_aged_log_reads_whole_segments() {
     value.copy(&crate::past::Wanted::Range(0..MANY / 8), &mut out).unwrap();
     assert!(out.as_chunks().0.iter().map(|it| usize::from_le_bytes(*it)).eq(0..MANY / 8));
     assert!(disk.transfers() - before < MANY / 8 / 3, "{}", disk.transfers() - before);
+}
+
+/// Saves, reads and large updates of a shard on disk keep their old rows there too, and never more than they have changed.
+#[test]
+fn old_versions_of_a_shard_on_disk_go_to_that_disk() {
+    const MANY: usize = 40_000;
+    let (disk, row) = (FakeDisk::default(), |id: usize, ticket: u64| [id as i64, ticket as i64, 0, 0]);
+    let volume = Volume::new(Arc::new(disk.clone()));
+    let value = Value::on_disk((&volume, Origin::default()), DType::I64, &[1 << 24, 4], None).unwrap();
+    let mut shard = Shard::loaded(0, value, version(0), Bitmap::new(1 << 24, 32));
+    volume.keep_within(1 << 20);
+    let all = Vec::from_iter((0..MANY as i64).map(|at| at * 401));
+    let (ids, mut known) = (Tensor::from_slice(&[MANY], &all).unwrap(), vec![vec![[0; 4]; MANY]]);
+    let mark = |committed| Watermark {
+        committed: Ticket(committed),
+        pins: vec![Ticket(1), Ticket(2)],
+        ..Watermark::default()
+    };
+    for (ticket, stride) in (1..).zip([1, 3, 5, 2, 1, 7]) {
+        let (some, mut next) = (Vec::from_iter((0..MANY).step_by(stride)), known.last().unwrap().clone());
+        some.iter().for_each(|&at| next[at] = row(at, ticket));
+        let allocate = if matches!(ticket, 3 | 6) { Tensor::spilled } else { Tensor::zeros };
+        let mut x = allocate(DType::I64, &[some.len(), 4]).unwrap();
+        x.values_mut().copy_from_slice(Vec::from_iter(some.iter().map(|&at| next[at])).as_flattened());
+        let listed =
+            Tensor::from_slice(&[some.len()], &Vec::from_iter(some.iter().map(|&at| all[at]))).unwrap();
+        crate::tests::stage(
+            &mut shard,
+            &volume,
+            version(ticket),
+            &[UpdateKind::ScatterAssign],
+            &mut [listed, x],
+        )
+        .unwrap();
+        known.push(next);
+        shard.fold(&mark(ticket.min(5)));
+        while let Some(&rows) = shard.candidates().iter().find(|it| it.kind == crate::Old::PinnedRows) {
+            shard.shelve(&volume, rows, 100_000).unwrap();
+        }
+        for old in [1, 2, ticket.min(5), ticket].into_iter().filter(|&it| it <= ticket) {
+            let (expected, mut copied) =
+                (known[old as usize].as_flattened(), Tensor::zeros(DType::I64, &[MANY, 4]).unwrap());
+            assert!(shard.read_rows(version(old), &ids).unwrap().unwrap().values::<i64>() == expected);
+            shard.copy_listed(version(old), &all, copied.bytes_mut()).unwrap();
+            assert!(copied.values::<i64>() == expected);
+        }
+    }
+    assert!(
+        shard.pinned_row_bytes() < MANY * 32
+            && (MANY * 32..3 * MANY * 32).contains(&shard.old_bytes().shelved)
+    );
+    while !shard.rewind_within(version(5), &mut 1000) {}
+    assert!(shard.read_rows(version(5), &ids).unwrap().unwrap().values::<i64>() == known[5].as_flattened());
+
+    let before = disk.bytes();
+    disk.set_fault(Some(DiskFault::FlipsBits));
+    let _ = shard.read_rows(version(1), &ids);
+    assert!(volume.loss().is_some());
+    shard.fold(&Watermark { committed: Ticket(5), ..Watermark::default() });
+    assert!(disk.bytes() < before - MANY * 32);
 }

@@ -9,7 +9,7 @@ use stepwise_graph::UpdateKind;
 use stepwise_graph::ops::{Outputs, Progress};
 use stepwise_program::Action;
 use stepwise_protocol::{Ticket, Version};
-use stepwise_shard::{Shard, SpilledWrite, Value};
+use stepwise_shard::{LargeUpdate, Shard, Value, Volume};
 use stepwise_tensor::account::Reservation;
 use stepwise_tensor::{DType, Result, Tensor, TensorError, cancel};
 
@@ -44,7 +44,7 @@ pub(super) fn instead_of(
         (Action::Write(_, updates), given) if !shard.is_sparse() => {
             let is_swap = matches!((&updates[..], &*given), ([UpdateKind::Assign], [x]) if x.bytes().len() == shard.value().size());
             let is_swap = is_swap && is_tensor && given[0].is_exclusive();
-            // A spilled write moves the whole shard to disk, however few rows it has.
+            // A spilled write moves all of a shard in memory to disk, however few rows it has.
             let is_spilled = given.iter().any(Tensor::is_spilled);
             if is_swap && !is_spilled {
                 return None;
@@ -152,7 +152,7 @@ pub(super) fn new_value(mut stand_in: Shard, updates: &[UpdateKind], inputs: Vec
     let _scratch = Reservation::for_scratch(listed_rows(updates, &inputs) * size_of::<usize>())?;
     let (mut write, version) =
         (SlicedWrite::new(updates, inputs), Version { ticket: Ticket(1), ..Version::default() });
-    while matches!(write.resume(&mut stand_in, version, &Thresholds::default())?, Progress::Paused) {
+    while matches!(write.resume((&mut stand_in, None), version, &Thresholds::default())?, Progress::Paused) {
         cancel::check();
     }
     stand_in.value().to_tensor()
@@ -163,18 +163,18 @@ pub(super) struct SlicedWrite {
     updates: VecDeque<UpdateKind>,
     inputs: VecDeque<Tensor>,
     /// The update under way, if its rows or the shard's are on disk. It comes before `updates`.
-    spilled: Option<Box<SpilledWrite>>,
+    large: Option<Box<LargeUpdate>>,
 }
 
 impl SlicedWrite {
     fn new(updates: &[UpdateKind], inputs: Vec<Tensor>) -> Self {
-        Self { updates: updates.iter().copied().collect(), inputs: inputs.into(), spilled: None }
+        Self { updates: updates.iter().copied().collect(), inputs: inputs.into(), large: None }
     }
 
-    /// Stages the next slice of `version`.
+    /// Stages the next slice of `version`. With no disk, all that it replaces stays in memory.
     pub fn resume(
         &mut self,
-        shard: &mut Shard,
+        (shard, volume): (&mut Shard, Option<&Volume>),
         version: Version,
         thresholds: &Thresholds,
     ) -> Result<Progress> {
@@ -184,36 +184,27 @@ impl SlicedWrite {
             return Ok(Progress::Paused);
         }
         let most = rows_a_slice(shard.value(), thresholds);
-        if self.spilled.is_none() {
-            self.stage_or_spill(shard, version, most)?;
+        if self.large.is_none() {
+            self.stage_next(shard, version, most, volume.is_some())?;
         }
-        if let Some(write) = &mut self.spilled
-            && shard.stage_spilled_slice(version, write, most, self.updates.is_empty())?
+        if let Some((update, volume)) = self.large.as_mut().zip(volume)
+            && shard.stage_large_slice((volume, version), update, most, self.updates.is_empty())?
         {
-            self.spilled = None;
+            self.large = None;
         }
-        if self.spilled.is_some() || !self.updates.is_empty() {
+        if self.large.is_some() || !self.updates.is_empty() {
             return Ok(Progress::Paused);
         }
         Ok(Progress::Done(Outputs::from_buf([Tensor::scratch(DType::Bool, &[0])?])))
     }
 
-    /// Stages up to `most` rows of the next update, or moves that update to `spilled`.
-    fn stage_or_spill(&mut self, shard: &mut Shard, version: Version, most: usize) -> Result<()> {
+    /// Stages up to `most` rows of the next update, or moves that update to `large`.
+    fn stage_next(&mut self, shard: &mut Shard, version: Version, most: usize, has_disk: bool) -> Result<()> {
         let kind = self.updates.pop_front().expect("it is not resumed after its last slice");
         let count = self.inputs.len().min(1 + usize::from(is_scatter(kind)));
         let mut inputs: Vec<_> = self.inputs.drain(..count).collect();
-        let value = shard.value();
-        let is_swapped = |x: &Tensor| x.is_spilled() || value.stays_layered() && x.shape() == value.shape();
-        self.spilled = match (kind, &mut inputs[..]) {
-            (UpdateKind::Assign, [x]) if is_swapped(x) => Some(Box::new(SpilledWrite::new(None, x))),
-            (UpdateKind::Add, [x]) if is_swapped(x) => Some(Box::new(SpilledWrite::adding(x))),
-            (UpdateKind::ScatterAssign, [ids, x]) if x.is_spilled() => {
-                Some(Box::new(SpilledWrite::new(Some(ids.clone()), x)))
-            }
-            _ => None,
-        };
-        if self.spilled.is_some() {
+        self.large = LargeUpdate::of(kind, &inputs, shard.value()).filter(|_| has_disk).map(Box::new);
+        if self.large.is_some() {
             return Ok(());
         }
         let row_shape = shard.value().row_shape();

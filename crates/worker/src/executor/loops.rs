@@ -109,7 +109,9 @@ impl Executor {
             (Work::Scatter(write), Some((workspace, id, _))) => {
                 let _charging = run.holder.as_ref().map(|holder| holder.charging_writes(&[]));
                 let shard = shards.get_mut(&(workspace, id)).expect("it was just looked for");
-                contain_panic(instruction, || write.resume(shard, run.key.version(), &self.thresholds))
+                contain_panic(instruction, || {
+                    write.resume((shard, self.volume()), run.key.version(), &self.thresholds)
+                })
             }
             _ => {
                 let now = self.recorder.now();

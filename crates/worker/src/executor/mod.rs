@@ -28,7 +28,7 @@ use stepwise_protocol::control::Abort;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::{Failure, Launch, Shortage, Transfer, Watermark};
 use stepwise_protocol::{Epoch, PlanId, ShardId, StepKey, TraceId, VariableId, Version, WorkspaceId};
-use stepwise_shard::Shard;
+use stepwise_shard::{Shard, Volume};
 use stepwise_tensor::Tensor;
 use stepwise_tensor::account::Charging;
 use stepwise_tensor::fused_kernel::Scratch;
@@ -96,6 +96,8 @@ pub struct Executor {
     thresholds: Thresholds,
     /// There is none if memory is not limited.
     memory: Option<Memory>,
+    /// Where old rows go that have no room in memory, and whether shards keep their rows there.
+    disk: Option<(Volume, bool)>,
     /// Whether the last turn was a loop's.
     looped_last: bool,
     /// What every turn uses again: a list for an instruction's inputs, and the memory for what passes between a block's kernels.
@@ -233,9 +235,21 @@ impl Executor {
         self.recorder.clock = Some(clock);
     }
 
+    /// Gives it a disk, and says whether that is one `for_rows`. It must come before [`Self::isolate_users`].
+    pub fn use_disk(&mut self, volume: Volume, for_rows: bool) {
+        assert!(self.memory.is_none(), "users' shares of the disk have been set");
+        self.disk = Some((volume, for_rows));
+    }
+
+    /// Its disk.
+    #[inline]
+    pub fn volume(&self) -> Option<&Volume> {
+        self.disk.as_ref().map(|(volume, _)| volume)
+    }
+
     /// Holds its steps and shards to this much memory, and gives it threads for long instructions.
     pub fn isolate_users(&mut self, memory_bytes: usize, spawner: Spawner) {
-        self.memory = Some(Memory::new(memory_bytes));
+        self.memory = Some(Memory::new(memory_bytes, self.disk.clone()));
         self.background.use_spawner(spawner);
     }
 

@@ -19,6 +19,7 @@ mod unfinished;
 mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_data::{TensorRead, TensorRows};
@@ -29,6 +30,7 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::hedging::LateCalls;
 use stepwise_protocol::step::Watermark;
 use stepwise_protocol::{Epoch, Part, Piece, ShardId, StoreIdentity, VariableId, WorkspaceId};
+use stepwise_shard::{Disk, Volume};
 use stepwise_tensor::account::Charging;
 
 use self::chores::Chores;
@@ -36,8 +38,7 @@ pub use self::chores::PartId;
 use self::lagging::LaggingCopies;
 use self::load::Housing;
 use self::occupancy::Occupancies;
-pub use self::paging::Paging;
-use self::paging::limit_growth;
+use self::paging::{Paging, limit_growth};
 use self::reads::Reads;
 pub use self::save::SaveBudget;
 use self::stream::Streams;
@@ -165,16 +166,19 @@ impl Task {
         self
     }
 
-    /// Lets it keep rows on a disk.
+    /// Gives it a disk for old versions, before it [isolates users](Self::isolating_users). With a `memory_beside` that, its shards keep their
+    /// rows there too, and cache the busy ones within so much.
     #[must_use]
-    pub fn with_disk(mut self, paging: Option<Paging>) -> Self {
-        self.paging = paging;
+    pub fn with_disk(mut self, disk: Arc<dyn Disk>, memory_beside: Option<usize>) -> Self {
+        let volume = Volume::new(disk);
+        self.paging = memory_beside.map(|bytes| Paging::new(volume.clone(), bytes));
+        self.executor.use_disk(volume, self.paging.is_some());
         self
     }
 
     /// What it wants done, in order.
     pub fn outputs(&mut self) -> Vec<TaskOutput> {
-        if let Some(why) = self.paging.as_ref().and_then(Paging::loss) {
+        if let Some(why) = self.executor.volume().and_then(Volume::loss) {
             return vec![TaskOutput::Stop(why.into())];
         }
         std::mem::take(&mut self.outputs)

@@ -1,12 +1,11 @@
 //! Which of a task's shards keep their rows on its disk, and how much memory is left for those and for elastic ones.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use stepwise_graph::Occupancy;
 use stepwise_program::TaskSpec;
 use stepwise_protocol::control::Chore;
-use stepwise_shard::{Disk, Volume};
+use stepwise_shard::Volume;
 use stepwise_tensor::Tensor;
 
 use super::load::shape_of;
@@ -28,7 +27,7 @@ const NARROW_ROW_BYTES: usize = 64;
 const SMALL_SHARE: usize = 64;
 
 /// A task's disk for rows.
-pub struct Paging {
+pub(super) struct Paging {
     volume: Volume,
     memory_bytes: usize,
     /// The most that its process has lately had beside the caches, and when that was last worked out.
@@ -37,14 +36,8 @@ pub struct Paging {
 
 impl Paging {
     /// For a task with this limit.
-    pub fn new(disk: Arc<dyn Disk>, memory_bytes: usize) -> Self {
-        Self { volume: Volume::new(disk), memory_bytes, other_bytes: Default::default() }
-    }
-
-    /// See [`Volume::loss`].
-    #[inline]
-    pub(super) fn loss(&self) -> Option<&str> {
-        self.volume.loss()
+    pub(super) fn new(volume: Volume, memory_bytes: usize) -> Self {
+        Self { volume, memory_bytes, other_bytes: Default::default() }
     }
 
     fn share(&self, percent: usize) -> usize {

@@ -19,8 +19,10 @@ use crate::executor::{BatchId, Executor, Shards};
 const READ_AHEAD: usize = 4;
 /// A write of some rows in memory holds the new rows, the old ones for an abort, and the old ones again for a checkpoint.
 const COPIES_OF_ROWS: usize = 3;
-/// Spilling copies the whole shard to disk, so a write of less than this share of it stays in memory.
+/// Spilling copies the whole of a shard in memory to disk, so a write of less than this share of its rows stays in memory...
 const LEAST_SPILLED_SHARE: usize = 64;
+/// ...if it needs no more than this share of the task's. A larger one is to a shard that is elastic or on disk.
+const MOST_UNSPILLED_SHARE: usize = 16;
 
 /// The reads that steps wait for.
 #[derive(Default)]
@@ -68,7 +70,13 @@ impl UploadReads {
         let held = shards.values().map(|shard| shard.value().memory_bytes());
         let taken = held.chain(self.reads.values().map(|gather| gather.memory_bytes)).sum();
         let free_bytes = self.memory_bytes.map_or(usize::MAX, |limit| limit.saturating_sub(taken));
-        match Gather::new(id, read, free_bytes.min(executor.thresholds().unspilled_bytes), executor) {
+        let small_bytes = self.memory_bytes.map_or(usize::MAX, |limit| limit / MOST_UNSPILLED_SHARE);
+        match Gather::new(
+            id,
+            read,
+            (free_bytes.min(executor.thresholds().unspilled_bytes), small_bytes),
+            executor,
+        ) {
             Ok(gather) => self.advance(self.last_read, gather, outputs),
             Err(error) => Some((id, Err(error))),
         }
@@ -144,7 +152,7 @@ impl Gather {
     fn new(
         id: BatchId,
         read: UploadRead,
-        free_bytes: usize,
+        (free_bytes, small_bytes): (usize, usize),
         executor: &Executor,
     ) -> stepwise_data::Result<Self> {
         let row_shape = read.shape.get(1..).unwrap_or_default();
@@ -153,7 +161,8 @@ impl Gather {
         let room = most.fold(0, usize::saturating_add).min(read.rows.len());
         let (id_count, copies) = if read.is_whole { (0, 1) } else { (room, COPIES_OF_ROWS) };
         let bytes = copies * (room * row_bytes + id_count * size_of::<i64>());
-        let must_spill = bytes > free_bytes && room * LEAST_SPILLED_SHARE > read.rows.len();
+        let must_spill =
+            bytes > free_bytes && (room * LEAST_SPILLED_SHARE > read.rows.len() || bytes > small_bytes);
         let _charging = must_spill.then(|| executor.charging_writes_of(id));
         let allocate =
             if Probe::WriteWasSpilled.hit_if(must_spill) { Tensor::spilled } else { Tensor::private };

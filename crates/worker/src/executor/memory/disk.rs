@@ -9,6 +9,8 @@ use stepwise_tensor::{Result, TensorError, ensure};
 
 /// Each user may spill this many times the limit to disk. A write needs its rows and the old value, and a save may hold an older one.
 const SPILL_FACTOR: usize = 4;
+/// On a disk for rows it is this many times as much, as the task's shards may be.
+const ROWS_FACTOR: usize = stepwise_program::TaskSpec::MOST_DISK_A_MEMORY as usize;
 /// No spill takes the last of a disk: it leaves a sixteenth of it, up to this much, for whatever else is written there.
 const DISK_HEADROOM_BYTES: usize = 1 << 30;
 /// A user's spills on a task may take this many times what they leave free. So however many users and tasks share a disk, none
@@ -22,6 +24,8 @@ pub(super) struct Disk {
     /// The old versions that other users' steps have moved here. They have a share of their own, and are not among `bytes`.
     displaced: AtomicUsize,
     limit: usize,
+    /// How many times the task's memory that is.
+    factor: usize,
     /// What they must leave free for others of at least their priority, whose saves may have to spill all of their shards here.
     pub reserved: AtomicUsize,
     /// How much of both shares is for saves and reads.
@@ -32,13 +36,14 @@ pub(super) struct Disk {
 
 /// The second share of a user's disk.
 ///
-/// Rule: no step takes the room that another user's writes need. An eviction writes a whole version, however little memory that held.
+/// Rule: no step takes the room that another user's writes need. A whole version may go to disk, however little memory that held.
 #[derive(Clone)]
 pub(super) struct Displaced(pub Arc<Disk>);
 
 impl Disk {
-    pub fn new(memory_limit: usize) -> Self {
-        Self { limit: memory_limit.saturating_mul(SPILL_FACTOR), ..Self::default() }
+    pub fn new(memory_limit: usize, is_for_rows: bool) -> Self {
+        let factor = SPILL_FACTOR * if is_for_rows { ROWS_FACTOR } else { 1 };
+        Self { limit: memory_limit.saturating_mul(factor), factor, ..Self::default() }
     }
 
     fn total(&self) -> usize {
@@ -78,7 +83,8 @@ impl Account for Disk {
         self.check(wanted.saturating_sub(self.limit), self.displaced.load(Relaxed), || {
             format!(
                 "your writes and your unsaved or pinned old versions would take {wanted} bytes of this task's disk, which is over \
-                 {SPILL_FACTOR} times the limit 'task_memory'"
+                 {} times the limit 'task_memory'",
+ self.factor
             )
         })
     }
@@ -125,7 +131,7 @@ mod tests {
         let total_bytes = 1600;
         let mut free_bytes = total_bytes;
         let mut fill = |reserved: usize| {
-            let disk = Disk { reserved: reserved.into(), ..Disk::new(1 << 30) };
+            let disk = Disk { reserved: reserved.into(), ..Disk::new(1 << 30, false) };
             while disk.admit_to_disk(1, DiskSpace { free_bytes, total_bytes }).is_ok() {
                 disk.charge(1);
                 free_bytes -= 1;
@@ -138,7 +144,7 @@ mod tests {
 
     #[test]
     fn displaced_versions_have_a_share_of_their_own_but_leave_as_much_of_the_disk() {
-        let disk = Arc::new(Disk { pinned: 400.into(), ..Disk::new(100) });
+        let disk = Arc::new(Disk { pinned: 400.into(), ..Disk::new(100, false) });
         let displaced = Displaced(disk.clone());
         displaced.charge(400);
         assert!(displaced.admit(1).is_err() && disk.admit(400).is_ok());

@@ -17,7 +17,7 @@ use stepwise_graph::NodeId;
 use stepwise_protocol::client::Priority;
 use stepwise_protocol::step::{Failure, Launch, Shortage};
 use stepwise_protocol::{PlanId, StepKey, Version, WorkspaceId};
-use stepwise_shard::Shard;
+use stepwise_shard::{Old, Shard, Volume};
 use stepwise_tensor::account::{Account, Charging, charging};
 use stepwise_tensor::{Result, Tensor, TensorError, ensure, is_in_pool, leave_pool_room};
 
@@ -52,6 +52,8 @@ pub(super) fn failure_of(node: NodeId, error: TensorError) -> Failure {
 /// The memory of one task or agent.
 pub(super) struct Memory {
     budget: Arc<Budget>,
+    /// With none, old versions stay in memory.
+    volume: Option<Volume>,
     /// The owner of each workspace that has run a step here.
     owners: BTreeMap<WorkspaceId, Arc<Holder>>,
     /// What each installed program takes.
@@ -75,6 +77,7 @@ pub(super) struct Memory {
 
 struct Budget {
     limit: usize,
+    has_disk_for_rows: bool,
     /// What shards and programs take, with the old versions that count.
     taken: AtomicUsize,
     /// How much of that is for saves and reads, and could go to disk.
@@ -126,14 +129,18 @@ struct Writes {
 struct Folds(Arc<Holder>);
 
 impl Memory {
-    pub fn new(limit: usize) -> Self {
+    pub fn new(limit: usize, disk: Option<(Volume, bool)>) -> Self {
+        let (volume, has_disk_for_rows) =
+            disk.map_or((None, false), |(volume, for_rows)| (Some(volume), for_rows));
         let (taken, pinned, used, is_stale, written, holders) = Default::default();
-        let budget = Arc::new(Budget { limit, taken, pinned, used, is_stale, written, holders });
+        let budget =
+            Arc::new(Budget { limit, has_disk_for_rows, taken, pinned, used, is_stale, written, holders });
         let (owners, programs, buffers, measured, measured_shards, wants, pins_hinder_writes) =
             Default::default();
         let (replaced, spilling, pins_only_replaced_values) = Default::default();
         Self {
             budget,
+            volume,
             owners,
             programs,
             buffers,
@@ -217,10 +224,12 @@ impl Memory {
     fn measure_now(&mut self, shards: &mut Shards, now: i64) {
         self.budget.is_stale.store(false, Relaxed);
         self.budget.written.store(0, Relaxed);
-        self.spill_beside_caches(shards);
+        self.shelve_beside_caches(shards);
         let mut old = self.count(shards);
         // One slice each time keeps ahead of most jobs. Steps wait for more only if they would otherwise fail.
-        while !self.budget.has_room_for(old / PINNED_PER_FREE) && self.spill_some(shards) {
+        while !self.budget.has_room_for(old / PINNED_PER_FREE)
+            && self.shelve_some(shards, None, |_, kind| kind == Old::PinnedRows)
+        {
             old = self.count(shards);
             if self.budget.has_room_for(0) {
                 break;
@@ -248,16 +257,17 @@ impl Memory {
                 replaced += bytes;
                 *self.replaced.entry((*workspace, version)).or_default() += bytes;
             }
-            spillable += self.spillable_bytes(*workspace, shard);
+            let pins = shard.old_bytes();
+            spillable += self.spillable(*workspace, pins.replaced);
             let own = held.entry(self.owners.get(workspace).map(|holder| holder.id)).or_default();
-            let ((needed, spare), pins) = (shard.past_bytes(), shard.pinned_bytes());
+            let (needed, spare) = shard.past_bytes();
             own.values += shard.value().memory_bytes();
             pooled +=
                 shard.value().tensor().map(Tensor::bytes).filter(|it| is_in_pool(it)).map_or(0, <[u8]>::len);
             own.past += needed;
-            own.old_values += replaced + shard.pinned_whole_bytes();
-            own.pinned_on_disk += pins.on_disk;
-            pinned += pins.in_memory;
+            own.old_values += replaced + pins.pinned_whole;
+            own.pinned_on_disk += pins.shelved;
+            pinned += pins.pinned;
             self.pins_hinder_writes |= pins.hinder_writes;
             optional += spare;
         }
@@ -307,7 +317,7 @@ impl Budget {
             let writes = Arc::new(Writes {
                 budget: self.clone(),
                 bytes: 0.into(),
-                disk: Arc::new(Disk::new(self.limit)),
+                disk: Arc::new(Disk::new(self.limit, self.has_disk_for_rows)),
             });
             let budget = self.clone();
             let holder =
@@ -487,7 +497,7 @@ mod tests {
 
     #[test]
     fn the_sum_is_limited_and_only_whoever_holds_the_most_is_refused() {
-        let memory = Memory::new(16 << 20);
+        let memory = Memory::new(16 << 20, None);
         let (greedy, modest) = (memory.budget.holder(1), memory.budget.holder(2));
         let hoard = [make(&greedy, 8).unwrap(), make(&greedy, 8).unwrap()];
         assert!(make(&greedy, 2).unwrap_err().to_string().contains("task_memory"));
@@ -502,7 +512,7 @@ mod tests {
 
     #[test]
     fn the_room_that_one_fold_has_used_is_not_given_to_the_next_before_it_is_measured() {
-        let mut memory = Memory::new(16 << 20);
+        let mut memory = Memory::new(16 << 20, None);
         let holder = memory.budget.holder(1);
         let _charging = holder.charging_folds();
         memory.measure(&mut Shards::default(), 0);
@@ -515,7 +525,7 @@ mod tests {
 
     #[test]
     fn a_higher_priority_may_hold_four_times_as_much_before_it_is_the_culprit() {
-        let memory = Memory::new(16 << 20);
+        let memory = Memory::new(16 << 20, None);
         let (high, normal) = (memory.budget.holder(1), memory.budget.holder(2));
         high.level.store(1, Relaxed);
         let _held = [make(&normal, 5).unwrap(), make(&high, 13).unwrap()];

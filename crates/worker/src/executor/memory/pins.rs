@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stepwise_protocol::WorkspaceId;
-use stepwise_shard::Shard;
+use stepwise_shard::{Old, Shard};
 use stepwise_tensor::account::charging;
 
 use super::disk::Displaced;
@@ -59,66 +59,67 @@ impl Memory {
         let Some(want) = self.wants.get(&holder.id) else { return false };
         let lacks_room = !self.budget.has_room_for(want.bytes.saturating_sub(holder.steps.load(Relaxed)));
         let is_wanted = self.pins_hinder_writes || lacks_room && self.budget.pinned.load(Relaxed) > 0;
-        let has_moved = is_wanted
-            && (lacks_room && self.spill_some(shards)
-                || self.evict_some(holder, shards)
-                || lacks_room && self.spill_replaced(shards));
+        let helps = |_: &Shard, kind| lacks_room || kind == Old::PinnedVersion;
+        let has_moved = is_wanted && self.shelve_some(shards, Some(holder), helps);
         if has_moved {
             self.count(shards);
         }
         has_moved
     }
 
-    /// Spills some pinned rows. False if every shard has too few, or the disk has no room.
-    ///
-    /// Rule: training goes on while the store is away, however many rows it changes under a save that waits.
-    pub(super) fn spill_some(&self, shards: &mut Shards) -> bool {
-        shards.iter_mut().any(|((workspace, _), shard)| {
-            let _charging = self.owners.get(workspace).map(|holder| holder.charging_writes(&[]));
-            shard.spill_pinned_rows().unwrap_or(false)
-        })
-    }
-
-    /// Spills what is pinned of shards on disk early, since the rows that they cache would otherwise give way to it.
-    pub(super) fn spill_beside_caches(&self, shards: &mut Shards) {
-        for ((workspace, _), shard) in shards.iter_mut().filter(|(_, it)| it.value().is_on_disk()) {
-            if shard.pinned_bytes().in_memory > shard.value().memory_bytes() / PINNED_BESIDE_CACHE {
-                let _charging = self.owners.get(workspace).map(|holder| holder.charging_writes(&[]));
-                // If there is no room for them there, they stay.
-                let _ = shard.spill_pinned_rows();
+    /// Shelves what is pinned of shards on disk early, since the rows that they cache would otherwise give way to it.
+    pub(super) fn shelve_beside_caches(&self, shards: &mut Shards) {
+        let is_crowded = |shard: &Shard, kind| {
+            let value = shard.value();
+            kind == Old::PinnedRows
+                && value.is_on_disk()
+                && shard.pinned_row_bytes() > value.memory_bytes() / PINNED_BESIDE_CACHE
+        };
+        // If there is no room for them there, they stay.
+        for _ in 0..if self.budget.has_disk_for_rows { shards.len() } else { 0 } {
+            if !self.shelve_some(shards, None, is_crowded) {
+                break;
             }
         }
     }
 
-    /// How much of what a shard's writes have replaced may go to disk.
-    pub(super) fn spillable_bytes(&self, workspace: WorkspaceId, shard: &mut Shard) -> usize {
-        let may_spill = self.spilling.values().any(|&it| it == workspace);
-        may_spill.then(|| shard.spillable_bytes()).filter(|&bytes| bytes >= LEAST_SPILLED_BYTES).unwrap_or(0)
+    /// How many of so many `bytes`, which one shard's writes have replaced, may go to disk.
+    pub(super) fn spillable(&self, workspace: WorkspaceId, bytes: usize) -> usize {
+        if bytes >= LEAST_SPILLED_BYTES && self.spilling.values().any(|&it| it == workspace) {
+            bytes
+        } else {
+            0
+        }
     }
 
-    fn spill_replaced(&self, shards: &mut Shards) -> bool {
-        shards.iter_mut().any(|(&(workspace, _), shard)| {
-            self.spillable_bytes(workspace, shard) > 0 && {
-                let _charging = self.owners.get(&workspace).map(|holder| holder.charging_writes(&[]));
-                shard.spill_replaced_slice(SLICE_BYTES).unwrap_or(false)
-            }
-        })
-    }
-
-    /// One user's disk may be full while another's has room.
-    fn evict_some(&self, wanter: &Holder, shards: &mut Shards) -> bool {
-        let ranked = shards.iter_mut().filter_map(|(key, it)| Some((it.eviction_rank()?, key.0, it)));
-        let mut ranked: Vec<_> = ranked.collect();
-        ranked.sort_by_key(|&(rank, ..)| rank);
-        ranked.into_iter().rev().any(|(_, workspace, shard)| {
-            // Whoever holds the most must give way, so its owner may want the room only because others have taken it.
-            let _charging = self.owners.get(&workspace).map(|owner| {
-                match owner.id != wanter.id || owner.is_beside_others() {
+    /// Moves a slice of the best candidate that `helps` to disk, for a user's step or for none yet. False if the disk has room for none.
+    ///
+    /// Rule: training goes on while the store is away, however many rows it changes under a save that waits.
+    pub(super) fn shelve_some(
+        &self,
+        shards: &mut Shards,
+        wanter: Option<&Holder>,
+        helps: impl Fn(&Shard, Old) -> bool,
+    ) -> bool {
+        let Some(volume) = &self.volume else { return false };
+        let mut candidates = Vec::new();
+        for (&key, shard) in shards.iter_mut() {
+            let may_spill = self.spillable(key.0, shard.old_bytes().replaced) > 0;
+            let all = shard.candidates().into_iter().filter(|it| helps(shard, it.kind));
+            candidates.extend(all.filter(|it| it.kind != Old::Replaced || may_spill).map(|it| (it, key)));
+        }
+        candidates.sort();
+        // One user's disk may be full while another's has room.
+        candidates.into_iter().any(|(candidate, key)| {
+            let _charging = self.owners.get(&key.0).map(|owner| {
+                // Whoever holds the most must give way, so its owner may want the room only because others have taken it.
+                let is_displaced = wanter.is_some_and(|it| it.id != owner.id || owner.is_beside_others());
+                match is_displaced && candidate.kind == Old::PinnedVersion {
                     true => charging(Arc::new(Displaced(owner.writes.disk.clone()))),
                     false => owner.charging_writes(&[]),
                 }
             });
-            shard.evict_slice(SLICE_BYTES).is_ok()
+            shards.get_mut(&key).is_some_and(|shard| shard.shelve(volume, candidate, SLICE_BYTES).is_ok())
         })
     }
 }

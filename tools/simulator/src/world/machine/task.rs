@@ -14,7 +14,7 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_shard::FakeDisk;
 use stepwise_tensor::Tensor;
 use stepwise_trace::downtime::Downtime;
-use stepwise_worker::{Activity, FromTask, Paging, Task, TaskOutput, ToTask, Watchdog};
+use stepwise_worker::{Activity, FromTask, Task, TaskOutput, ToTask, Watchdog};
 
 use super::TICK;
 use super::threads::Threads;
@@ -64,16 +64,17 @@ impl TaskProcess {
     pub fn start(machine: ProcessId, index: u16, spec: &TaskSpec, env: &mut Env) -> Self {
         let mut watchdog = Watchdog::default();
         watchdog.tick(true, || Activity::Runnable, Slack::NONE);
-        let (mut task, threads) = (Task::default().with_clock(crate::world::env::clock), Threads::default());
+        let (disk, threads) = (FakeDisk::default(), Threads::default());
+        let memory = env.pace.memory_beside_disk.filter(|_| spec.kind == TaskKind::Parameter);
+        let mut task =
+            Task::default().with_clock(crate::world::env::clock).with_disk(Arc::new(disk.clone()), memory);
         if let Some(thresholds) = env.pace.thresholds {
             task = task
                 .with_thresholds(thresholds)
                 .isolating_users(spec.memory_bytes as usize, threads.spawner());
         }
-        let disk = FakeDisk::default();
-        let memory = env.pace.memory_beside_disk.filter(|_| spec.kind == TaskKind::Parameter);
         Self {
-            task: task.with_disk(memory.map(|bytes| Paging::new(Arc::new(disk.clone()), bytes))),
+            task,
             disk,
             threads,
             lag: Duration::ZERO,
