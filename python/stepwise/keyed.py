@@ -13,10 +13,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import by_key, conditions, dtypes
+from stepwise._graph import conditions, dtypes
 from stepwise._graph.arguments import as_int
 from stepwise._graph.lock import exclusive
-from stepwise._graph.nodes import encode, setting, watchers
+from stepwise._graph.nodes import encode, watchers
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tables import NO_KEY, WAYS, homes_of
 from stepwise._graph.tensor import emit_all
@@ -170,13 +170,10 @@ class KeyedEmbedding:
         If the table has fewer keys, the rest have the score -inf, and a key that always gives zeroes.
         """
         k = as_int(k, self._operation, "k", range(self.capacity + 1))
-        is_live = sw.hash(self.keys) % self._buckets == sw.arange(self._buckets)[:, None]
-        for absent in {NO_KEY, NO_KEY if self.padding is None else self.padding}:
-            is_live &= self.keys != absent
-        with setting(by_key.is_exempt, True):
-            scores, slots = sw.top_k(sw.where(is_live.ravel(), queries @ self.weight.T, -np.inf), k)
+        scores, slots = self.weight._best_rows(queries, k, self.keys, self.padding)
+        is_found, slots = slots >= 0, sw.maximum(slots, 0)
         keys = sw.take_along_axis(self.keys[slots // WAYS], slots[..., None] % WAYS, -1)[..., 0]
-        return scores, sw.where(scores == -np.inf, NO_KEY, keys)
+        return sw.where(is_found, scores, -np.inf), sw.where(is_found, keys, NO_KEY)
 
     def insert(self, session: sw.Session, keys: Any, rows: Any) -> None:
         """Gives each key its row, as when a table starts from trained vectors. Of duplicates the last wins.

@@ -94,6 +94,28 @@ def test_top_k_gives_the_best_keys_before_and_after_a_growth(session):
         items = table(2 * items.capacity, init=9)
 
 
+@pytest.mark.parametrize(
+    ("shards", "dtype"), [(1, "float32"), (3, "float32"), (2, "bfloat16"), (2, "float64")]
+)
+def test_a_plain_tables_top_k_gives_the_bits_of_a_ranking_of_all_scores(session, shards, dtype):
+    """Half of the rows have twins, which may be in another slice or another shard."""
+    g, rows = sw.Graph(), RANDOM.normal(size=(30_000, 40))
+    items = g.variable("items", (40_000, 40), dtype, shards=shards)
+    session.write(items, np.r_[rows, rows[:10_000]])
+    queries = g.input("queries", (None, 2, 40), items.computed_dtype)
+    both = [items.top_k(queries, 9), sw.top_k(queries @ items.T, 9)]
+    gradients = [sw.grad(scores.sum(), queries) for scores, _ in both]
+    step = session.compile((both, gradients, items.top_k(queries[0, 0], 1)[1]))
+    (ours, theirs), gradients, one = step.run({"queries": RANDOM.normal(size=(7, 2, 40))}).value
+    np.testing.assert_equal(ours, theirs)
+    assert np.allclose(*gradients, atol=1e-4) and one == ours[1][0, 0, :1]
+    for wrong, why in ((np.ones((3, 39)), "cannot be queries"), (1.0, "a matrix and queries")):
+        with pytest.raises(sw.GraphError, match=why):
+            items.top_k(wrong, 1)
+    with pytest.raises(sw.GraphError, match="has no 40001 rows"):
+        items.top_k(queries, 40_001)
+
+
 def test_top_k_of_too_few_keys_and_in_replicas(session):
     items = table(64, init=9)
     items.insert(session, [3, 4], np.eye(4)[:2])
@@ -111,6 +133,7 @@ def test_top_k_of_too_few_keys_and_in_replicas(session):
         lambda weight: sw.top_k(VECTORS @ weight.T, 10),
         lambda weight: (weight / sw.norm(weight, axis=1, keepdims=True)) @ VECTORS[0],
         lambda weight: sw.argmin(sw.square(VECTORS[:, None] - weight).sum(-1), 1),
+        lambda weight: weight.top_k(VECTORS, 10) if isinstance(weight, sw.Variable) else None,
         lambda weight: sw.argsort((weight * VECTORS[0]).sum(1)),
         lambda weight: sw.nn.softmax((weight * VECTORS[0]).sum(1)),
     ],

@@ -70,6 +70,21 @@ def test_billions_of_rows_are_trained_saved_restored_forked_and_resharded(tmp_pa
         assert Model(session, 2**31, 3, delay=delay).train(40, 60) == losses[40:]
 
 
+@pytest.mark.parametrize("has_disk", [False, True])
+def test_top_k_goes_through_only_the_rows_that_have_keys(tmp_path, has_disk):
+    random = np.random.default_rng(1)
+    keys, rows = random.integers(1, 2**62, 20_000), random.normal(size=(20_000, WIDTH)).astype("float32")
+    with local(disk=tmp_path if has_disk else None) as cluster, cluster.session() as session:
+        items = sw.nn.KeyedEmbedding(g := sw.Graph(), "items", 2**31, WIDTH, shards=3, padding=0)
+        items.insert(session, keys, rows)
+        queries = g.constant(asked := -rows[:6])
+        for best in (items.top_k(queries, 5), sw.replicate(lambda some: items.top_k(some, 5), 2)(queries)):
+            scores, found = session.compile(best).run().value
+            assert (found == keys[np.argsort(-asked @ rows.T)[:, :5]]).all()
+            assert np.allclose(scores, -np.sort(-asked @ rows.T)[:, :5], atol=1e-4)
+        assert resident_mib(cluster) < 100
+
+
 def test_its_exports_and_deltas_have_only_the_rows_that_were_written(tmp_path):
     def files(folder):
         return {it.name: it.read_bytes() for it in folder.iterdir()}

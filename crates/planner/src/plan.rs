@@ -69,6 +69,7 @@ impl Plan {
                 Action::Read(shard)
                 | Action::ReadUnlessKept(shard)
                 | Action::ListRows(shard)
+                | Action::Search(shard, _)
                 | Action::ReadRows(shard)
                 | Action::ReadRowsEarly(shard)
                 | Action::Write(shard, _) => Some(shard),

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use stepwise_graph::ops::Search;
 use stepwise_graph::ops::{Formula, Matmul, ShardedOp};
 use stepwise_graph::{NodeId, Part, Pure, Sharding, UpdateKind, VariableRef};
 use stepwise_tensor::DType;
@@ -355,6 +356,8 @@ pub enum Action {
     /// `(ids of k sources, marks of k sources) -> (ids of k sources)`: those that are not marked, in order. They are the very ids
     /// that a [`Action::Reroute`] of the route which made them gives for that target.
     Unmarked,
+    /// Goes through a shard at the version that the launch names, a slice at a time. See [`Search`].
+    Search(ShardRef, Box<Search>),
 }
 
 fn least_reach() -> u32 {
@@ -369,6 +372,7 @@ impl Action {
             | Self::ReadUnlessKept(shard)
             | Self::ReadRows(shard)
             | Self::ListRows(shard)
+            | Self::Search(shard, _)
             | Self::ReadRowsEarly(shard)
             | Self::Write(shard, _) => Some(shard),
             _ => None,
@@ -386,6 +390,7 @@ impl Action {
             Self::Receive => "receive",
             Self::Read(_) => "read",
             Self::ReadRows(_) => "read rows",
+            Self::Search(..) => "search rows",
             Self::ListRows(_) => "list rows",
             Self::ReadUpload(_) => "read upload",
             Self::Write(..) => "write",

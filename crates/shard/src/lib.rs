@@ -173,6 +173,12 @@ impl Shard {
         self.first_row..self.first_row + self.sparse_rows.unwrap_or(self.value.rows())
     }
 
+    /// Those of these ids whose rows may ever have been written, in order.
+    pub fn stored_ids(&self, ids: Range<usize>) -> Vec<i64> {
+        let own = ids.start - self.first_row..ids.end - self.first_row;
+        self.value.stored_rows(own).flatten().map(|row| (self.first_row + row) as i64).collect()
+    }
+
     /// The newest version.
     pub fn head(&self) -> Version {
         self.head

@@ -230,7 +230,7 @@ impl Value {
         Tensor::scratch(self.dtype(), self.shape()).map_err(|error| match error {
             TensorError::TooLarge(bytes) if self.stays_layered() => TensorError::Invalid(format!(
                 "a shard of {bytes} bytes is larger than its task's memory. A step can look up and scatter its \
-                 rows, but cannot use them all at once"
+                 rows, and search them with the table's top_k, but cannot use them all at once"
             )),
             error => error,
         })

@@ -7,13 +7,14 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 import numpy as np
 
 import stepwise as sw
-from stepwise._graph import conditions, dtypes, replicas, rounding
+from stepwise._graph import by_key, conditions, dtypes, replicas, rounding
+from stepwise._graph.arguments import as_int
 from stepwise._graph.lock import exclusive
 from stepwise._graph.nodes import Described, Nodes, encode
 from stepwise._graph.origin import graph_error
 from stepwise._graph.tensor import Tensor, emit, emit_all, widened
 from stepwise._graph.update import Update
-from stepwise._ops.base import constant
+from stepwise._ops.base import constant, spec
 
 if TYPE_CHECKING:
     from stepwise._graph.graph import Graph
@@ -150,6 +151,36 @@ class Variable(Tensor):
     def gather(self, rows: Any) -> Tensor:
         """Those rows, shaped as `rows` and then a row. An id outside `0 <= id < len(v)` fails the step."""
         return self._lookup(rows)
+
+    def top_k(self, queries: Any, k: int) -> tuple[Tensor, Tensor]:
+        """The `k` greatest inner products of each query with the rows, and those rows' ids, the best first.
+
+        It gives what `sw.top_k(queries @ table.T, k)` does. But each shard goes through its rows in slices,
+        so there is never a score for every row, and the table may be on disk.
+        """
+        by_key.refuse_ranked_rows("top_k", self, 0)
+        return self._best_rows(queries, k)
+
+    @exclusive
+    def _best_rows(
+        self, queries: Any, k: int, keys: Variable | None = None, padding: int | None = None
+    ) -> tuple[Tensor, Tensor]:
+        """With the `keys` of a table by key, an id is -1 where those have run out."""
+        k = as_int(k, "top_k", "k", range(2**63))
+        if not isinstance(queries, Tensor):
+            queries = self._constant(queries, self.computed_dtype, "search")
+        if self.ndim != 2 or not queries.ndim:
+            raise graph_error("top_k", f"it needs a matrix and queries, not {self!r} and {queries!r}")
+        queries, nodes = widened(queries), self._nodes
+        flat = queries if queries.ndim == 2 else queries.reshape(-1, queries.shape[-1] or self.shape[1])
+        inputs = [nodes.value(it) for it in (self, flat, keys) if it is not None]
+        ids = Tensor(nodes, nodes.add(spec("best_rows", k=k, padding=padding), inputs))
+        # Looking the rows up gives the scores a gradient.
+        scores = (flat[:, None] @ self._lookup(sw.maximum(ids, 0)).transpose(0, 2, 1))[:, 0]
+        if queries.ndim == 2:
+            return scores, ids
+        shape = (*sw.shape(queries)[:-1], k)
+        return scores.reshape(shape), ids.reshape(shape)
 
     def _lookup(self, rows: Any) -> Tensor:
         return widened(emit(encode({"Lookup": self._index}), [self._ids(rows, "gather from")], self._nodes))

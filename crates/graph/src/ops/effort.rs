@@ -58,6 +58,10 @@ impl Pure {
             (Self::AdmitKeys(_) | Self::ListAbsent(_), [keys, ..]) => {
                 return keys.len() as f64 * SORTED_ELEMENT_NS + read();
             }
+            (Self::BestRows(_), [table, queries, ..]) => {
+                let width = table.row_shape().iter().product();
+                return table.rows() as f64 * super::BestRows::row_ns(queries.rows(), width);
+            }
             (Self::Attention(op), _) => return read() * ELEMENT_NS + op.arithmetic_ns(&shapes()),
             (Self::AttentionGradient(op), _) => return read() * ELEMENT_NS + op.arithmetic_ns(&shapes()),
             (Self::SumOverStack(_), [a, b]) => {

@@ -28,6 +28,7 @@ mod ragged;
 mod random;
 mod reduce;
 mod reshape;
+mod retrieval;
 mod rules;
 mod sharded;
 mod stage;
@@ -66,6 +67,7 @@ pub use self::ragged::{Repeat, SegmentMax, SegmentSum, Unique};
 pub use self::random::{RandomIntegers, RandomNormal, RandomUniform};
 pub use self::reduce::{Argmax, Argmin, Argsort, Cumsum, Reduce, TopK};
 pub use self::reshape::{Arange, BroadcastTo, ExpandDims, Reshape, Squeeze, SumTo};
+pub use self::retrieval::{BestRows, Ids, Search};
 pub use self::sharded::{Ending, Formula, InputAxes, ShardedAxis, ShardedOp};
 pub use self::stage::{Axis, Pass, Stage};
 pub use self::unary::Unary;
@@ -186,6 +188,7 @@ operations! {
     Balance = "balance",
     Stage = "stage",
     WriteRows = "write_rows",
+    BestRows = "best_rows",
 }
 
 impl Pure {

@@ -334,6 +334,13 @@ impl Sampler {
     fn keyed(&mut self, inputs: &mut Vec<Tensor>) -> Pure {
         let (keys, buckets, ways, words) =
             (self.length(), self.length().max(3), self.length(), self.length());
+        if self.one_in(4) {
+            *inputs = [buckets * ways, keys].map(|rows| self.tensor(DType::F32, &[rows, words])).into();
+            if self.one_in(2) {
+                inputs.push(self.tensor(DType::I64, &[buckets, ways]));
+            }
+            return BestRows { k: self.length(), padding: Some(1) }.into();
+        }
         let rows = Vec::from_iter((0..keys).map(|_| self.below(buckets) as i64));
         *inputs = vec![self.tensor(DType::I64, &[keys]), Tensor::from_slice(&[keys], &rows).unwrap()];
         if self.one_in(3) {

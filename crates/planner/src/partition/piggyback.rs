@@ -39,9 +39,13 @@ pub(super) fn runs_ahead(net: &Net) -> Vec<bool> {
     for work in &net.work {
         let waits_itself = match work.action {
             Some(Action::ReadRowsEarly(_)) => true,
-            Some(Action::Read(_) | Action::ReadRows(_) | Action::ListRows(_) | Action::Recall { .. }) => {
-                work.chained
-            }
+            Some(
+                Action::Read(_)
+                | Action::ReadRows(_)
+                | Action::ListRows(_)
+                | Action::Search(..)
+                | Action::Recall { .. },
+            ) => work.chained,
             _ => false,
         };
         let can_run = !waits_itself && work.needs().all(|wire| is_ahead[wire.index()]);

@@ -230,9 +230,10 @@ impl Builder {
         }
         self.model.looks_ahead |= matches!(action, Action::Preview { .. });
         let (store, writes, steps_later) = match *action {
-            Action::Read(shard) | Action::ReadRows(shard) | Action::ListRows(shard) => {
-                (Store::Shard(shard), false, Some(1))
-            }
+            Action::Read(shard)
+            | Action::ReadRows(shard)
+            | Action::ListRows(shard)
+            | Action::Search(shard, _) => (Store::Shard(shard), false, Some(1)),
             Action::ReadRowsEarly(shard) => (Store::Shard(shard), false, Some(LEAST_REACH + 1)),
             Action::Write(shard, _) => (Store::Shard(shard), true, Some(1)),
             Action::Keep(register) => (Store::Register(register), true, None),

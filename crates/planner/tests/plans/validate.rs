@@ -126,6 +126,7 @@ fn shards_are_touched_only_by_their_holders(plan: &Plan, step: &Step, homes: &[H
         | Action::ReadUnlessKept(shard)
         | Action::ReadRows(shard)
         | Action::ListRows(shard)
+        | Action::Search(shard, _)
         | Action::ReadRowsEarly(shard)
         | Action::Write(shard, _) = instruction.action
         {

@@ -14,6 +14,7 @@ use stepwise_tensor::account::Reservation;
 use stepwise_tensor::{DType, Result, Tensor, TensorError, cancel};
 
 use super::loops::Work;
+use super::search::SlicedSearch;
 use crate::thresholds::{COPIED_BYTES, Thresholds};
 
 /// The rough nanoseconds for each byte that is written to fresh memory.
@@ -41,6 +42,7 @@ pub(super) fn instead_of(
         {
             Some(Work::Rows(SlicedRead::of_all(shard, version)))
         }
+        (Action::Search(..), _) => Some(Work::Search(Box::new(SlicedSearch::new(std::mem::take(inputs))))),
         (Action::Write(_, updates), given) if !shard.is_sparse() => {
             let is_swap = matches!((&updates[..], &*given), ([UpdateKind::Assign], [x]) if x.bytes().len() == shard.value().size());
             let is_swap = is_swap && is_tensor && given[0].is_exclusive();

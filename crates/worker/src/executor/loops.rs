@@ -17,6 +17,7 @@ use super::large_rows::{SlicedRead, SlicedWrite, new_value, ready_to_send};
 use super::memory::Holder;
 use super::perform::{compute, contain_harmless_panic, contain_panic};
 use super::run::Run;
+use super::search::SlicedSearch;
 use super::table::Table;
 use super::{Event, Executor, RunId, Shards};
 
@@ -45,6 +46,8 @@ pub(super) enum Work {
     Unfused(Vec<Tensor>),
     /// A read of many rows, which only the executor's thread can resume.
     Rows(SlicedRead),
+    /// A search of a shard.
+    Search(Box<SlicedSearch>),
     /// A write of many rows, likewise.
     Scatter(SlicedWrite),
     /// A send, with inputs that must first be copied to shared memory.
@@ -59,7 +62,9 @@ impl Unfinished {
         let instruction = &table.instructions[self.instruction as usize];
         match &mut self.work {
             Work::Sliced(execution) => contain_panic(instruction, || execution.resume_within(longest)),
-            Work::Rows(_) | Work::Scatter(_) => unreachable!("rows are read and written where the shard is"),
+            Work::Rows(_) | Work::Scatter(_) | Work::Search(_) => {
+                unreachable!("rows are read and written where the shard is")
+            }
             _ if longest.is_finite() => Ok(Progress::LongKernel),
             Work::NewValue(stand_in, inputs) => {
                 let Action::Write(_, updates) = &instruction.action else {
@@ -106,6 +111,11 @@ impl Executor {
                     &self.thresholds,
                 )
             }),
+            (Work::Search(sliced), Some((workspace, id, version)))
+                if let Action::Search(_, search) = &instruction.action =>
+            {
+                contain_panic(instruction, || sliced.resume(search, &shards[&(workspace, id)], version))
+            }
             (Work::Scatter(write), Some((workspace, id, _))) => {
                 let _charging = run.holder.as_ref().map(|holder| holder.charging_writes(&[]));
                 let shard = shards.get_mut(&(workspace, id)).expect("it was just looked for");

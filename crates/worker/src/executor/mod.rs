@@ -14,6 +14,7 @@ mod registers;
 mod run;
 mod runs;
 mod schedule;
+mod search;
 mod stages;
 mod standing;
 mod table;

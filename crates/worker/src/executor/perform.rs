@@ -42,6 +42,7 @@ impl Run {
             | Action::ReadUnlessKept(shard)
             | Action::ReadRows(shard)
             | Action::ListRows(shard)
+            | Action::Search(shard, _)
             | Action::ReadRowsEarly(shard)
             | Action::Write(shard, _) => Some(self.shard_version(table, shard)),
             _ => None,

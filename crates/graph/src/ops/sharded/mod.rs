@@ -109,6 +109,7 @@ impl ShardedOp {
             (Pure::Argmax(_) | Pure::Argmin(_) | Pure::TopK(_), _) => {
                 pick::merge_best(&self.op, along.axis, parts.as_chunks().0)
             }
+            (Pure::BestRows(op), _) => op.merge(parts.as_chunks().0),
             (Pure::Gather(_), [parts @ .., ids]) => pick::merge_gather(along, parts, ids),
             (Pure::TakeAlongAxis(_), [parts @ .., ids]) => pick::merge_take(along, parts, ids),
             (Pure::Slice(_), _) => kernels::concat(parts, along.axis),
