@@ -5,11 +5,13 @@ import copy
 import os
 import random
 import signal
+import time
 from unittest import mock
 
 import numpy as np
 import pytest
 import table_oracle as oracle
+from faulty_disks import faulty_disks
 from probes import stalling
 from test_generated_stages import stage_processes
 
@@ -26,6 +28,11 @@ PLAIN_WEEKS = 24
 STRIKES = {(0, 7): signal.SIGKILL, (1, 12): signal.SIGSTOP, (2, 3): signal.SIGKILL}
 
 
+def add_ballast(cluster):
+    """It takes all the memory that a task gives to whole shards, so even the tiniest goes to disk."""
+    cluster.session("ballast").read(sw.Graph().variable("ballast", (3 << 23,), shards=3), [0])
+
+
 @pytest.fixture(scope="module", params=["memory", "disk", "elastic"])
 def cluster(request, tmp_path_factory):
     disk = {"disk": tmp_path_factory.mktemp("rows"), "parameter_memory": "64MiB"}
@@ -35,9 +42,7 @@ def cluster(request, tmp_path_factory):
         sw.local(3, 2, **(disk if request.param == "disk" else {})) as cluster,
     ):
         if request.param == "disk":
-            # This takes all the memory that a task gives to whole shards, so even the tiniest goes to disk.
-            ballast = sw.Graph().variable("ballast", (3 << 23,), shards=3)
-            cluster.session("ballast").read(ballast, [0])
+            add_ballast(cluster)
         yield cluster
 
 
@@ -64,8 +69,11 @@ class Week:
         for optimizer, delay in (sw.optim.SGD(0.25, 0.5), self.delay), (sw.optim.Adagrad(0.5), 0):
             with sw.when(g.input("on", (), "bool")):
                 update = optimizer.minimize(-rows.sum(), delay=delay)
-            steps.append(self.session.compile(rows, update, placer=self.placer))
+            steps.append(self.session.compile(rows, [update, *self.more_updates(g)], placer=self.placer))
         return steps
+
+    def more_updates(self, g):
+        return []
 
     def join(self, *columns):
         if not self.has_stage:
@@ -143,6 +151,32 @@ class Week:
             old.close()
 
 
+class WeekOnBadDisks(Week):
+    """Every disk is full or stalled as some steps begin. The oracle shows if a refused one left a trace."""
+
+    def __init__(self, cluster, seed, spoil):
+        super().__init__(cluster, seed)
+        self.spoil, self.faults, self.refused = spoil, random.Random(seed), 0
+
+    def more_updates(self, g):
+        """The tables are too small ever to fill a page."""
+        return [g.variable("wide", (24, 4096), shards=3, trainable=False).add(1)]
+
+    def run(self, step, feeds, key):
+        if fault := self.faults.choice(["full", "stalled", None, None, None]):
+            with contextlib.ExitStack() as spoilt:
+                for node in self.cluster.nodes("parameter"):
+                    spoilt.enter_context(self.spoil(node.pid, fault))
+                future = step.submit(feeds, key=key)
+                time.sleep(0.1)
+            try:
+                return future.result()
+            except sw.StepFailed as error:
+                assert fault == "full" and "No space left" in str(error)
+                self.refused += 1
+        return super().run(step, feeds, key)
+
+
 @pytest.mark.parametrize("seed", [*range(PLAIN_WEEKS), *range(PLAIN_WEEKS, 2 * PLAIN_WEEKS, 3)])
 def test_every_lookup_and_export_is_as_the_guides_say(cluster, tmp_path, seed):
     check_week(Week(cluster, seed), seed, tmp_path)
@@ -157,6 +191,15 @@ def test_so_they_are_when_backups_repeat_the_work_of_machines_that_stall(tmp_pat
         check_week(week, seed, tmp_path)
         backups = [it for workspace in cluster.status()["workspaces"] for it in workspace["backups"]]
         assert any(it["from_backups"] for it in backups)
+
+
+@pytest.mark.parametrize("seed", range(0, PLAIN_WEEKS, 5))
+def test_so_they_are_when_disks_for_rows_keep_filling_and_stalling(tmp_path, seed):
+    disk = {"disk": tmp_path / "rows", "parameter_memory": "64MiB"}
+    with faulty_disks(tmp_path) as spoil, sw.local(3, 2, **disk) as cluster:
+        add_ballast(cluster)
+        check_week(week := WeekOnBadDisks(cluster, seed, spoil), seed, tmp_path / "exports")
+    assert week.refused
 
 
 def check_week(week, seed, tmp_path):

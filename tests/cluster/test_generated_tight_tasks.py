@@ -1,7 +1,7 @@
 """On nearly full tasks, a step that has run goes on running through saves, reads, drains and repairs.
 
 Each seed draws a model, makes its table as large as will run, and then trains while those go on.
-With a disk, the table takes three times the tasks' memory, and one task's disk fails.
+With a disk, the table takes three times the tasks' memory, and one task's disk fills, stalls or fails.
 The result is held to a serial run. `STEPWISE_TIGHT_SEEDS` runs more seeds.
 """
 
@@ -84,6 +84,8 @@ def disturb(cluster, workspace, draw, spoil):
     def fail_a_disk():
         eventually(is_whole)
         pid = next(it.pid for it in cluster.nodes("parameter") if it.machine == first)
+        with spoil(pid, "full"):
+            time.sleep(2)
         with spoil(pid, draw.choice(["broken", "stalled", "corrupt"])):
             time.sleep(5)
         # It may have misplaced a write, and not have found that out yet.
@@ -96,6 +98,15 @@ def disturb(cluster, workspace, draw, spoil):
         failures = [fail_a_disk, repair] if spoil else [repair]
         for action in [*draw.sample([*calm, drain], 5), *failures, *draw.sample(calm, 3)]:
             action()
+
+
+def loss_of(future, has_disk):
+    """None if a full disk has refused the step, which must then have changed nothing."""
+    try:
+        return future.result().value
+    except sw.StepFailed as error:
+        assert has_disk and "No space left" in str(error)
+        return None
 
 
 @pytest.mark.parametrize(
@@ -115,9 +126,11 @@ def test_a_step_that_has_run_goes_on_running(seed, has_disk, tmp_path):
         disturbing = pool.submit(disturb, cluster, step.session.workspace, random.Random(seed), spoil)
         while not disturbing.done():
             futures = [step.submit(model.feeds(len(losses) + index)) for index in range(4)]
-            losses += [future.result().value for future in futures]
+            losses += [loss_of(future, has_disk) for future in futures]
             time.sleep(0.05)
         disturbing.result()
     with sw.serial() as serial:
         oracle = model.compile(serial, share)
-        assert losses == [oracle.run(model.feeds(index)).value for index in range(len(losses))]
+        ran = {index: loss for index, loss in enumerate(losses) if loss is not None}
+        assert ran == {index: oracle.run(model.feeds(index)).value for index in ran}
+        assert losses[-1] is not None

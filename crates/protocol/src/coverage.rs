@@ -41,6 +41,8 @@ pub enum Probe {
     DiskRefusedRows,
     /// A task ended, since its disk had not given a row back.
     DiskLostRows,
+    /// A task waited for a disk that had stalled.
+    DiskHungTask,
     /// A write went beside a value that a reader had borrowed, and did not copy it.
     WriteLaidOverReader,
     /// A reader of an older version got the shard's own tensor, and no copy.

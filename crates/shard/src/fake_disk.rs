@@ -22,6 +22,8 @@ pub enum DiskFault {
     FlipsBits,
     /// Writes seem to succeed, and change nothing.
     DropsWrites,
+    /// No request ends by itself. A wait for one returns all the same, and [is noted](FakeDisk::take_hang).
+    Stalled,
 }
 
 /// Its clones are the same disk. Each request seems to take until it has been asked about a few times. A read happens as late as it can.
@@ -31,6 +33,7 @@ pub struct FakeDisk(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     fault: Option<DiskFault>,
+    has_hung: bool,
     requests: usize,
     transfers: usize,
     bytes: usize,
@@ -39,6 +42,7 @@ struct State {
 struct FakeFile(FakeDisk, Arc<Mutex<Vec<u8>>>);
 
 struct Answer {
+    disk: FakeDisk,
     asks_left: usize,
     outcome: Outcome,
 }
@@ -49,6 +53,20 @@ impl FakeDisk {
     /// Gives it a fault from now on, or heals it.
     pub fn set_fault(&self, fault: Option<DiskFault>) {
         self.state().fault = fault;
+    }
+
+    /// What is wrong with it.
+    pub fn fault(&self) -> Option<DiskFault> {
+        self.state().fault
+    }
+
+    /// Whether a request has been waited for while it was stalled, since the last call. A real caller would still be waiting.
+    pub fn take_hang(&self) -> bool {
+        std::mem::take(&mut self.state().has_hung)
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.fault() == Some(DiskFault::Stalled)
     }
 
     /// How many requests it has had.
@@ -73,7 +91,7 @@ impl FakeDisk {
     fn answer(&self, outcome: Outcome) -> Box<dyn Request> {
         let mut state = self.state();
         state.requests += 1;
-        Box::new(Answer { asks_left: state.requests % 5, outcome })
+        Box::new(Answer { disk: self.clone(), asks_left: state.requests % 5, outcome })
     }
 }
 
@@ -128,10 +146,13 @@ impl Drop for FakeFile {
 impl Request for Answer {
     fn is_done(&mut self) -> bool {
         self.asks_left = self.asks_left.saturating_sub(1);
-        self.asks_left == 0
+        self.asks_left == 0 && !self.disk.is_stalled()
     }
 
     fn wait(self: Box<Self>) -> io::Result<Vec<u8>> {
+        if self.disk.is_stalled() {
+            self.disk.state().has_hung = true;
+        }
         (self.outcome)()
     }
 }

@@ -345,7 +345,13 @@ fn the_promises_hold_when_work_is_done_in_slices() {
 #[test]
 fn the_promises_hold_with_rows_on_disks_that_spoil_them() {
     let summary = kept_promises(RowsOnDisk.cases(0..150));
-    for probe in [Probe::RowsReadFromDisk, Probe::RowLogCleaned, Probe::DiskLostRows] {
+    for probe in [
+        Probe::RowsReadFromDisk,
+        Probe::RowLogCleaned,
+        Probe::DiskLostRows,
+        Probe::DiskRefusedRows,
+        Probe::DiskHungTask,
+    ] {
         assert_reached(&summary, probe);
     }
 }

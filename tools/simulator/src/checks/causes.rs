@@ -43,6 +43,12 @@ impl<'a> Causes<'a> {
         self.world.env.pace.store > Duration::from_millis(100)
     }
 
+    /// Whether a task's disk was full while a call waited.
+    pub fn had_full_disk(&self, call: &Call) -> bool {
+        let is_during = |time: &Range<Duration>| call.began <= time.end && call.ended >= Some(time.start);
+        self.strikes.iter().any(|it| it.fault.name == crate::faults::FILL_DISK.name && is_during(&it.time))
+    }
+
     /// An error needs a fault of the store, of an election, or of nodes that the call needed, while it waited.
     pub fn explain_error(&self, workspace: &Workspace, history: &[Call], call: &Call) -> bool {
         // A call that runs out takes those behind it in its session along.

@@ -24,6 +24,9 @@ pub fn check(evidence: &Evidence) -> Verdict {
                 let is_fair = others >= CRASHES || is_poisoned && work.is_lethal;
                 require!(is_fair, "serial", "{call} was blamed for too little");
             }
+            Some(Err(Error::StepFailed(error))) if error.message.contains("--disk) cannot be written") => {
+                require!(evidence.causes.had_full_disk(call), "serial", "{call} blames a disk that had room");
+            }
             Some(Err(Error::StepFailed(_))) => {
                 let step = &evidence.workspace.programs[work.program].0.step;
                 let fails =

@@ -15,7 +15,7 @@ pub use self::machines::{JOIN, RESTART_ALL};
 pub use self::masters::{CRASH_AND_SPOIL, DEPOSE, LOSE_LOG};
 pub use self::network::{DELAY_REPORTS, STRAND};
 pub use self::store::{CORRUPT, SPOILT};
-pub use self::tasks::{POISON, SPOIL_DISK};
+pub use self::tasks::{FILL_DISK, POISON, SPOIL_DISK, STALL_DISK};
 use crate::Violation;
 use crate::checks::copies::could_lose_a_machine;
 use crate::random::Random;

@@ -54,6 +54,36 @@ pub const SPOIL_DISK: Fault = Fault {
     },
 };
 
+/// Steps that write there fail with the cause meanwhile, and no shard can be put there.
+pub const FILL_DISK: Fault = Fault {
+    name: "fill a task's disk",
+    harm: Harm::Time,
+    strike: |world, random| hinder_disk(DiskFault::Full, world, random),
+};
+
+/// The task is stuck from when it first waits for it.
+pub const STALL_DISK: Fault = Fault {
+    name: "stall a task's disk",
+    harm: Harm::Steps,
+    strike: |world, random| hinder_disk(DiskFault::Stalled, world, random),
+};
+
+fn hinder_disk(fault: DiskFault, world: &mut World, random: &mut Random) -> Option<Injection> {
+    let (node, index, name) = choose(TaskKind::Parameter, world, random)?;
+    let disk = Some(world.machine(node)?.0.disk_of(index)).filter(|disk| disk.fault().is_none())?;
+    disk.set_fault(Some(fault));
+    let heal = move |world: &mut World| {
+        disk.set_fault(disk.fault().filter(|&now| now != fault));
+        if fault == DiskFault::Stalled {
+            world
+                .machine(node)
+                .into_iter()
+                .for_each(|(machine, env)| machine.set_task_frozen(index, false, env))
+        }
+    };
+    Some(Injection::new(name, heal)?.causing([Injury::Stall(node, Some(index))]))
+}
+
 /// It never heals: the leader has to find the steps that are to blame, and fail them.
 pub const POISON: Fault = Fault {
     name: "let some feeds kill",

@@ -63,7 +63,11 @@ impl Scenario {
         if scenario.copies != super::Copies::Enough
             && scenario.faults.iter().any(|it| it.harm >= crate::faults::Harm::Steps)
         {
-            scenario.faults.push(crate::faults::SPOIL_DISK);
+            scenario.faults.extend([
+                crate::faults::SPOIL_DISK,
+                crate::faults::FILL_DISK,
+                crate::faults::STALL_DISK,
+            ]);
         }
         scenario
     }

@@ -210,6 +210,10 @@ impl TaskProcess {
             self.task.answer_slow_read();
         }
         self.task.shards().values().for_each(|shard| shard.assert_invariants());
+        if Probe::DiskHungTask.hit_if(self.disk.take_hang()) {
+            // Nothing that it has done in this turn gets out before the disk answers.
+            return self.set_frozen(true, env);
+        }
         self.task.outputs().into_iter().for_each(|output| self.perform(output, env));
         if !self.task.has_steps() {
             self.fruitless.clear();
