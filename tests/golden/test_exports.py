@@ -1,11 +1,12 @@
 """Exports and deltas of every version of their format are read and applied. Never edit those files.
 
-To write a new version's, run this file with the folder for them.
+`scripts/write-golden` runs this file, which writes those that are missing. Version 3 is only for exports with
+listed rows, so this release writes it and version 2.
 """
 
 import json
 import shutil
-import sys
+import tempfile
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +14,9 @@ import pytest
 
 import stepwise as sw
 
-VERSIONS = sorted(Path(__file__).parent.glob("export-*"))
+ALL = sorted(Path(__file__).parent.glob("export-*"))
+VERSIONS, LISTED = ALL[:2], ALL[2:]
+KEYS, ROWS = np.array([10**15, 0, -7, 42]), np.arange(1, 9, dtype="float32").reshape(4, 2)
 BEFORE = {
     "items": np.arange(400, dtype="float32").reshape(100, 4) % 64,
     "top/flags": np.array([True, False]),
@@ -40,6 +43,20 @@ def write(folder):
         sw.serving.export(cluster.store, "golden", folder / "delta", "after", since="before", **how)
 
 
+def write_listed(folder):
+    """The second night changes a key's row, and adds a key."""
+    with sw.local(1, 1) as cluster, cluster.session("golden") as session:
+        items = sw.nn.KeyedEmbedding(sw.Graph(), "items", 2**31, 2, init=0)
+        for night, keys, rows in ("before", KEYS[:3], ROWS[:3]), ("after", KEYS[2:], -ROWS[2:]):
+            items.insert(session, keys, rows)
+            sw.serving.export(
+                cluster.store, "golden", folder / night, session.save(keep=night), weights_only=True
+            )
+        sw.serving.export(
+            cluster.store, "golden", folder / "delta", "after", since="before", weights_only=True
+        )
+
+
 def files(folder):
     return {path.name: path.read_bytes() for path in folder.iterdir()}
 
@@ -53,20 +70,37 @@ def test_an_export_is_read_and_its_delta_applied(golden, tmp_path):
     assert files(served) == files(golden / "after")
 
 
-def test_the_latest_is_what_this_release_writes(tmp_path):
-    write(tmp_path)
-    written, golden = files(tmp_path / "after"), files(VERSIONS[-1] / "after")
+@pytest.mark.parametrize("golden", LISTED, ids=lambda it: it.name)
+def test_an_export_of_listed_rows_is_read_and_its_delta_applied(golden, tmp_path):
+    def look_up():
+        weights = sw.serving.load(served)
+        slots = sw.nn.key_slots(weights["items/keys"], KEYS)
+        return np.where(slots[:, None] >= 0, weights["items"][slots], 0)
+
+    served = shutil.copytree(golden / "before", tmp_path / "served")
+    np.testing.assert_equal(look_up(), ROWS * [[1], [1], [1], [0]])
+    assert sw.serving.apply(served, golden / "delta")
+    np.testing.assert_equal(look_up(), ROWS * [[1], [1], [-1], [-1]])
+    assert files(served) == files(golden / "after")
+
+
+@pytest.mark.parametrize(
+    ("writer", "versions"), [(write, VERSIONS), (write_listed, LISTED)], ids=["", "listed"]
+)
+def test_the_latest_is_what_this_release_writes(tmp_path, writer, versions):
+    writer(tmp_path)
+    written, golden = files(tmp_path / "after"), files(versions[-1] / "after")
     ours, theirs = (json.loads(it.pop("index.json")) for it in (written, golden))
     assert written == golden and ours.keys() == theirs.keys()
     assert all(ours[key] == theirs[key] for key in ("stepwise_export", "checksums"))
     assert len(ours["export"]["digest"]) == len(theirs["export"]["digest"])
 
 
-@pytest.mark.parametrize("golden", VERSIONS, ids=lambda it: it.name)
+@pytest.mark.parametrize("golden", ALL, ids=lambda it: it.name)
 def test_each_version_has_its_own_number_and_length_of_digest(golden):
     version = json.loads((golden / "after/index.json").read_text())["stepwise_export"]
     assert golden.name == f"export-{version}"
-    assert len(sw.serving.describe(golden / "after").digest) == 16 * version
+    assert len(sw.serving.describe(golden / "after").digest) == 16 * min(version, 2)
     sw.serving.check(golden / "after")
 
 
@@ -87,4 +121,9 @@ def test_a_later_version_is_refused(tmp_path):
 
 
 if __name__ == "__main__":
-    write(Path(sys.argv[1]))
+    for writer in (write, write_listed):
+        with tempfile.TemporaryDirectory() as scratch:
+            writer(Path(scratch))
+            version = json.loads(Path(scratch, "after/index.json").read_text())["stepwise_export"]
+            if not (golden := Path(__file__).with_name(f"export-{version}")).exists():
+                shutil.copytree(scratch, golden)

@@ -319,6 +319,16 @@ fn a_manifest_is_in_version_9_if_it_has_a_variables_past() {
 }
 
 #[test]
+fn a_manifest_is_in_version_9_if_it_has_an_elastic_variable() {
+    let mut metadata = metadata();
+    let entry = metadata.catalog.values_mut().find(|it| it.declaration.variable.shape.len() == 2).unwrap();
+    Arc::make_mut(&mut entry.declaration).variable.is_elastic = true;
+    let encoded = encode_manifest(&metadata, metadata.committed);
+    assert!(encoded.starts_with(b"stepwise manifest 9 "));
+    assert_golden_in(9, "manifest-with-elastic", encoded, decode_manifest, metadata);
+}
+
+#[test]
 fn a_manifest_is_in_version_9_if_it_names_the_source_of_a_warm_start() {
     let mut metadata = metadata();
     let entry = metadata.catalog.values_mut().find(|it| it.declaration.first_value.is_some()).unwrap();
