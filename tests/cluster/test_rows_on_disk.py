@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -99,11 +100,41 @@ def test_it_is_resharded_and_written_and_a_use_of_all_its_rows_is_refused(cluste
         session.write("table", 7, rows=np.arange(0, ROWS, 100))
         assert (session.read("table", slice(0, 300))[::100] == 7).all()
         table = sw.Graph().variable("table", (ROWS, WIDTH), shards=3)
-        for whole in ({"fetch": sw.norm(table)}, {"updates": table.assign(0)}):
+        for whole in ({"fetch": sw.norm(table)}, {"updates": table.assign(table * 0.5)}):
             with pytest.raises(sw.StepFailed, match="cannot use them all at once"):
                 session.compile(**whole).run()
         assert (session.read("table", [100]) == 7).all()
+        session.compile(updates=table.assign(3)).run()
+        assert (session.read("table") == 3).all()
         session.drop_workspace()
+
+
+def test_it_is_written_and_searched_in_slices(tmp_path):
+    """Its one shard has ten times its task's memory. A save that began before a write has the old rows."""
+    random, rows = np.random.default_rng(0), 2 * ROWS
+    values, ids = random.normal(size=(rows, WIDTH)).astype("float32"), random.permutation(rows)[: rows // 2]
+    with local(tmp_path, 1) as cluster, cluster.session() as session:
+        table = sw.Graph().variable("table", (rows, WIDTH))
+        session.write(table, values)
+        search = session.compile(table.top_k(queries := values[ids[:4]], 3))
+        assert (search.run().value[1] == np.argsort(-queries @ values.T)[:, :3]).all()
+        saving, written = session.start_save(keep="old"), values.copy()
+        for some in (ids, ids[: rows // 70]):
+            written[some] = -written[some]
+            session.write(table, written[some], rows=some)
+        assert (search.run().value[1] == np.argsort(-queries @ written.T)[:, :3]).all()
+        assert (session.read(table) == written).all()
+        session.restore(saving.result())
+        assert (session.read(table) == values).all()
+
+
+def test_agents_on_one_disk_share_it_and_the_status_tells_it_from_memory(tmp_path):
+    """Half of the disk is 32 times a task's memory. Were it all one agent's, that would offer its most."""
+    tiny = shutil.disk_usage(tmp_path).free // 64
+    with sw.local(4, 1, machines=5, parameter_memory=f"{tiny}B", disk=tmp_path) as cluster:
+        tasks = [it for each in cluster.status()["machines"] for it in each["tasks"] if it["disk_bytes"]]
+        assert len(tasks) == 4 and all(4 * tiny < it["disk_bytes"] < 12 * tiny for it in tasks)
+        assert {it["memory_bytes"] for it in tasks} == {tiny}
 
 
 def test_with_two_copies_a_task_is_lost_and_a_machine_drained_with_no_step_lost(tmp_path):

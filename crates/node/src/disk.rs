@@ -37,13 +37,19 @@ const MEASURE_EVERY: Duration = Duration::from_millis(10);
 /// It spends at most one part in this many of its time on giving back the allocator's free pages.
 const PARTS_FOR_PURGES: u32 = 50;
 
-/// The tasks as the leader is to see them: each parameter task has room for its share of what is free in `folder`, too.
-pub(super) fn with_room_on(folder: &Path, mut tasks: Vec<TaskSpec>) -> io::Result<Vec<TaskSpec>> {
+/// The tasks as the leader is to see them: each parameter task has room for its share of the machine's part of what is free in `folder`, too.
+pub(super) fn with_room_on(
+    folder: &Path,
+    own_part: f64,
+    mut tasks: Vec<TaskSpec>,
+) -> io::Result<Vec<TaskSpec>> {
     fs::create_dir_all(folder)?;
     DirectDisk::open(folder.into())?.create()?.write(0, Arc::new(vec![0; PAGE_BYTES])).wait()?;
     let space = rustix::fs::statvfs(folder)?;
     let holders = Vec::from_iter(tasks.iter_mut().filter(|task| task.kind == TaskKind::Parameter));
-    let share = space.f_bavail * space.f_frsize / BYTES_A_ROW_BYTE / holders.len().max(1) as u64;
+    let share = ((space.f_bavail * space.f_frsize) as f64 * own_part) as u64
+        / BYTES_A_ROW_BYTE
+        / holders.len().max(1) as u64;
     for task in holders {
         let room =
             share.clamp(task.memory_bytes, task.memory_bytes.saturating_mul(TaskSpec::MOST_DISK_A_MEMORY));

@@ -82,6 +82,8 @@ pub struct AgentConfig {
     pub write_roots: Vec<String>,
     /// The folder in which parameter tasks may keep the rows that do not fit in their memory.
     pub disk: Option<PathBuf>,
+    /// The part of what is free there that this machine may count on.
+    pub disk_share: f64,
     /// The interpreter that runs users' own code. With none, no such code runs here.
     pub python: Option<PythonConfig>,
     /// How long it may go on after SIGTERM, to be drained.
@@ -94,7 +96,7 @@ impl AgentConfig {
     /// Its tasks, with the room for shards that each offers the leader.
     fn offered_tasks(&self) -> Result<Vec<TaskSpec>, WorkerError> {
         let Some(folder) = &self.disk else { return Ok(self.tasks.clone()) };
-        disk::with_room_on(folder, self.tasks.clone()).map_err(|error| {
+        disk::with_room_on(folder, self.disk_share, self.tasks.clone()).map_err(|error| {
             WorkerError::Config(format!(
                 "--disk needs a folder that takes direct I/O: {}: {error}",
                 folder.display()

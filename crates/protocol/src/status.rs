@@ -87,10 +87,16 @@ pub struct TaskStatus {
     pub up: bool,
     /// Its process.
     pub pid: u32,
-    /// The memory that its shards take.
+    /// The room that its shards take, in memory and on disk.
     pub shard_bytes: u64,
     /// The time that it has spent running instructions.
     pub busy_seconds: f64,
+    /// Its limit of memory.
+    #[serde(default)]
+    pub memory_bytes: u64,
+    /// The room for shards that it has on disk, beyond that.
+    #[serde(default)]
+    pub disk_bytes: u64,
 }
 
 /// One workspace.

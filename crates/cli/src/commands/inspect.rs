@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use clap::Args;
 use stepwise_graph::TaskKind;
-use stepwise_protocol::client::{BackupStatus, MachineStatus, WorkspaceStatus};
+use stepwise_protocol::client::{BackupStatus, MachineStatus, TaskStatus, WorkspaceStatus};
 
 use super::target::{Target, show, status};
 use super::workspaces;
@@ -75,7 +75,7 @@ fn describe_machines(machines: &[MachineStatus], all: bool) -> String {
         count(machines.len() as u64),
         count(tasks().count() as u64),
         count(tasks().filter(|task| task.up).count() as u64),
-        ByteSize(tasks().map(|task| task.shard_bytes).sum()),
+        describe_shards(tasks()),
     );
     let mut listed: Vec<_> = machines.iter().collect();
     if !all && machines.len() > LISTED {
@@ -94,6 +94,17 @@ fn describe_machines(machines: &[MachineStatus], all: bool) -> String {
         text += &format!("(--all lists {} more)\n", count((machines.len() - listed.len()) as u64));
     }
     text
+}
+
+/// What these tasks' shards take, and the room of each kind if any has a disk.
+fn describe_shards<'a>(tasks: impl Iterator<Item = &'a TaskStatus> + Clone) -> String {
+    let holders = tasks.clone().filter(|task| task.kind == TaskKind::Parameter);
+    let sum = |bytes: fn(&TaskStatus) -> u64| ByteSize(holders.clone().map(bytes).sum());
+    let shards = ByteSize(tasks.map(|task| task.shard_bytes).sum());
+    match sum(|task| task.disk_bytes) {
+        ByteSize(0) => shards.to_string(),
+        disk => format!("{shards}, in {} of memory and {disk} of disk", sum(|task| task.memory_bytes)),
+    }
 }
 
 fn state(machine: &MachineStatus) -> &'static str {
@@ -125,7 +136,7 @@ fn machine_row(machine: &MachineStatus) -> [String; 8] {
         },
         tasks_up(TaskKind::Parameter),
         tasks_up(TaskKind::Compute),
-        ByteSize(machine.tasks.iter().map(|task| task.shard_bytes).sum()).to_string(),
+        describe_shards(machine.tasks.iter()),
         ByteSize(machine.sent_bytes).to_string(),
         ByteSize(machine.received_bytes).to_string(),
     ]

@@ -193,6 +193,9 @@ pub struct Agent {
     /// A folder on a local disk, where parameter tasks keep the rows that do not fit in their memory
     #[arg(long, value_name = "FOLDER")]
     disk: Option<PathBuf>,
+    /// The part of that disk's free space that is this agent's, if others use it too
+    #[arg(long, value_name = "SHARE", default_value = "1", requires = "disk", value_parser = share)]
+    disk_share: f64,
     /// The interpreter that runs users' own code: in a sandbox, unless only this account can connect [default: none, and no such code runs]
     #[arg(long, value_name = "PATH")]
     python: Option<PathBuf>,
@@ -215,6 +218,10 @@ fn user_and_path(text: &str) -> Result<(String, PathBuf), &'static str> {
     text.split_once('=')
         .map(|(user, path)| (user.into(), path.into()))
         .ok_or("it must be like ada=/usr/bin/python3")
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|&share: &f64| share > 0.0 && share <= 1.0).ok_or("not above 0 and at most 1")
 }
 
 impl Agent {
@@ -260,6 +267,7 @@ impl Agent {
             read_roots,
             write_roots: self.write_roots,
             disk: self.disk,
+            disk_share: self.disk_share,
             python,
             upload_port: self.upload_port,
             notice: self.notice,

@@ -211,7 +211,12 @@ impl Cluster {
         }
         flags.extend(self.read_roots.iter().map(|root| format!("--read-root={root}")));
         flags.extend(self.write_roots.iter().map(|root| format!("--write-root={root}")));
-        flags.extend(self.disk.iter().map(|folder| format!("--disk={}", folder.display())));
+        if let Some(folder) = &self.disk {
+            let (own, all) =
+                (machine.parameter.len().max(1), self.record.machines.iter().map(|it| it.parameter.len()));
+            let share = own as f64 / all.sum::<usize>().max(own) as f64;
+            flags.extend([format!("--disk={}", folder.display()), format!("--disk-share={share}")]);
+        }
         flags.extend(self.python_flag.clone());
         flags.extend(machine.spare.then(|| "--spare".into()).into_iter().chain(self.offers.flags()));
         let (name, address, log) = (machine.name.clone(), self.ports.any()?, self.folder.log(&machine.name));

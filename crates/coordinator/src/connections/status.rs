@@ -54,6 +54,8 @@ impl Coordinator {
                     pid: health.pid,
                     shard_bytes: used.get(&task).copied().unwrap_or(0),
                     busy_seconds: health.busy_seconds,
+                    memory_bytes: spec.memory_bytes.saturating_sub(spec.disk_bytes),
+                    disk_bytes: spec.disk_bytes,
                 }
             });
             MachineStatus {
