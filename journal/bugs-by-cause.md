@@ -237,6 +237,7 @@ Backups, copies and damage look like the store in use. Each proof was a request 
 
 Names, shapes and samples stood in for what a program could have declared.
 
+- [A listed export was silent about the rows that it did not list](bugs/listed_exports_hide_what_they_do_not_list.md)
 - [A warm start with "append" fills a padding row with random numbers](bugs/appended_table_gets_a_random_padding_row.md)
 - [With "append", a padding row is random if the table has a second row of zeroes](bugs/appended_table_with_another_zero_row_gets_a_random_padding_row.md)
 - [A mask of zeroes and ones fails on a share of empty histories](bugs/attention_mask_of_zeroes_and_ones_fails_on_an_empty_share.md)

@@ -19,7 +19,6 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from stepwise import _core
-from stepwise._graph.tables import NO_KEY
 from stepwise._session.progress import files_bar
 from stepwise._session.records import Checkpoint
 from stepwise.errors import InvalidRequest
@@ -65,17 +64,19 @@ class Rows(NamedTuple):
     rows: np.ndarray
 
 
-@dataclass(frozen=True)
+@dataclass
 class ListedRows:
     """A variable of a table by key of over 2**26 rows, of which only the written rows are exported.
 
-    Index it with row numbers, as an array. Any other row has no key, and gives zeroes.
+    Index it and assign to it with row numbers, as an array.
     """
 
     shape: tuple[int, ...]
     ids: np.ndarray
     """They ascend."""
     rows: np.ndarray
+    fill: Any = 0
+    """What any other row is made of: the number that the variable began as, or else zero."""
 
     def __len__(self) -> int:
         return self.shape[0]
@@ -83,13 +84,21 @@ class ListedRows:
     def __getitem__(self, index: Any) -> np.ndarray:
         ids, *columns = index if isinstance(index, tuple) else (index,)
         ids = np.asarray(ids)
-        # Only a table's index is of int64, and zero is a key like any other.
-        blank = NO_KEY if self.rows.dtype == np.int64 else 0
-        found = np.full((*ids.shape, *self.shape[1:]), blank, self.rows.dtype)
+        found = np.full((*ids.shape, *self.shape[1:]), self.fill, self.rows.dtype)
         places = np.asarray(self.ids.searchsorted(ids))
         is_listed = self.ids.searchsorted(ids, "right") > places
         found[is_listed] = self.rows[places[is_listed]]
         return found[(slice(None),) * ids.ndim + tuple(columns)]
+
+    def __setitem__(self, ids: Any, rows: Any) -> None:
+        ids = np.asarray(ids)
+        if ids.size and not (ids.dtype.kind in "iu" and ids.min() >= 0 and ids.max() < len(self)):
+            raise IndexError(f"ids are integers from 0 to {len(self) - 1}")
+        rows = np.broadcast_to(np.asarray(rows, self.rows.dtype), (*ids.shape, *self.shape[1:]))
+        if len(new := np.unique(ids[self.ids.searchsorted(ids, "right") == self.ids.searchsorted(ids)])):
+            places = self.ids.searchsorted(new)
+            self.ids, self.rows = np.insert(self.ids, places, new), np.insert(self.rows, places, 0, 0)
+        self.rows[self.ids.searchsorted(ids)] = rows
 
 
 class Series:
@@ -205,9 +214,13 @@ def load(location: Location) -> dict[str, Any]:
         starts.append(counts[it["slice"]["variable"]])
         counts[it["slice"]["variable"]] += it["rows"]
 
-    def room_for(name: str, shape: list[int], dtype: str, listed: bool = False) -> Any:
+    def room_for(name: str, shape: list[int], dtype: str, listed: bool = False, fill: str = "") -> Any:
         rows = np.empty([counts[name], *shape[1:]] if listed else shape, dtype.replace("bfloat16", "float32"))
-        return ListedRows(tuple(shape), np.empty(len(rows), np.int64), rows) if listed else rows
+        return (
+            ListedRows(tuple(shape), np.empty(len(rows), np.int64), rows, _element(fill, dtype))
+            if listed
+            else rows
+        )
 
     values = {name: room_for(name, **it) for name, it in export["variables"].items()}
 
@@ -261,6 +274,9 @@ def _rows_in(shipment: _core.Shipment, index: dict[str, Any], position: int) -> 
     tensors = _tensors(shipment.read(position))
     for part in slices:
         name, variable = part["variable"], export["variables"][part["variable"]]
+        if is_list and (gone := tensors.get(f"{name}.gone")) is not None:
+            ids, fill = gone.view(np.int64), _element(variable.get("fill", ""), variable["dtype"])
+            yield Rows(name, ids, np.full((len(ids), *variable["shape"][1:]), fill))
         if (data := tensors.get(f"{name}.rows" if has_ids else name)) is None:
             continue
         rows, shape = _values(data, variable["dtype"]), variable["shape"]
@@ -285,6 +301,10 @@ def _values(data: np.ndarray, dtype: str) -> np.ndarray:
     if dtype == "bfloat16":
         return np.left_shift(data.view(np.uint16), 16, dtype=np.uint32).view(np.float32)
     return data.view(dtype)
+
+
+def _element(fill: str, dtype: str) -> Any:
+    return _values(np.frombuffer(bytes.fromhex(fill).ljust(8, b"\0"), np.uint8), dtype)[0]
 
 
 def _id_of(checkpoint: Checkpoint | str | None) -> str | None:

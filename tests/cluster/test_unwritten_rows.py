@@ -4,6 +4,7 @@ import functools
 import shutil
 import signal
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -99,15 +100,18 @@ def test_its_exports_and_deltas_have_only_the_rows_that_were_written(tmp_path):
         export = functools.partial(sw.serving.export, cluster.store, "first", weights_only=True)
         wholes = [export(tmp_path / f"whole-{at}", saved[at]) for at in (0, 1)]
         export(tmp_path / "served", saved[0])
+        held = sw.serving.load(tmp_path / "served")
         for old, new in ((0, 1), (1, 0)):
             delta = export(tmp_path / f"delta-{new}", saved[new], since=saved[old])
             assert delta.rows < wholes[1].rows and wholes[1].bytes < 2 << 20
             sw.serving.check(tmp_path / f"delta-{new}")
+            for name, ids, rows in sw.serving.read(tmp_path / f"delta-{new}", onto=tmp_path / "served"):
+                held[name][ids] = rows
             assert sw.serving.apply(tmp_path / "served", tmp_path / f"delta-{new}")
             assert files(tmp_path / "served") == files(tmp_path / f"whole-{new}")
-            weights = sw.serving.load(tmp_path / "served")
-            slots = sw.nn.key_slots(weights["items/keys"], wanted)
-            assert (np.where(slots[:, None] >= 0, weights["items"][slots], 0) == expected[new]).all()
+            for weights in (sw.serving.load(tmp_path / "served"), held):
+                slots = sw.nn.key_slots(weights["items/keys"], wanted)
+                assert (np.where(slots[:, None] >= 0, weights["items"][slots], 0) == expected[new]).all()
 
     for path in (tmp_path / "served").glob("items-listed.*"):
         path.write_bytes(path.read_bytes()[:-1] + b"\xff")
@@ -116,6 +120,21 @@ def test_its_exports_and_deltas_have_only_the_rows_that_were_written(tmp_path):
         with pytest.raises(sw.CheckpointError, match="is not what was"):
             use(tmp_path / "served")
     assert files(tmp_path / "served") == before
+
+
+@pytest.mark.parametrize("dtype", ["float32", "bfloat16"])
+def test_a_variable_that_is_named_after_it_is_exported_with_its_unwritten_rows(tmp_path, dtype):
+    with local() as cluster, cluster.session("first") as session:
+        g, some = sw.Graph(), [0, 5, 2**20 - 1]
+        with mock.patch.object(sw.keyed, "_MOST_RESERVED_ROWS", 0):
+            sw.nn.KeyedEmbedding(g, "items", 2**20, 2)
+        for name, init in ("items/ones", 1.5), ("items/drawn", sw.init.normal(seed=1)):
+            session.write(g.variable(name, (2**20, 2), init=init), 4, rows=[5])
+        sw.serving.export(cluster.store, "first", tmp_path, session.save(), dtype=dtype)
+        weights = sw.serving.load(tmp_path)
+        assert isinstance(weights["items/ones"], sw.serving.ListedRows)
+        for name in ("items/ones", "items/drawn"):
+            np.testing.assert_allclose(weights[name][some], session.read(name, some), rtol=0.01)
 
 
 def test_it_is_a_warm_start_and_outlasts_its_cluster(tmp_path):

@@ -44,7 +44,7 @@ def write(folder):
 
 
 def write_listed(folder):
-    """The second night changes a key's row, and adds a key."""
+    """The second night changes a key's row, and adds a key. A second delta goes back."""
     with sw.local(1, 1) as cluster, cluster.session("golden") as session:
         items = sw.nn.KeyedEmbedding(sw.Graph(), "items", 2**31, 2, init=0)
         for night, keys, rows in ("before", KEYS[:3], ROWS[:3]), ("after", KEYS[2:], -ROWS[2:]):
@@ -52,9 +52,8 @@ def write_listed(folder):
             sw.serving.export(
                 cluster.store, "golden", folder / night, session.save(keep=night), weights_only=True
             )
-        sw.serving.export(
-            cluster.store, "golden", folder / "delta", "after", since="before", weights_only=True
-        )
+        for name, old, new in ("delta", "before", "after"), ("back", "after", "before"):
+            sw.serving.export(cluster.store, "golden", folder / name, new, since=old, weights_only=True)
 
 
 def files(folder):
@@ -82,6 +81,7 @@ def test_an_export_of_listed_rows_is_read_and_its_delta_applied(golden, tmp_path
     assert sw.serving.apply(served, golden / "delta")
     np.testing.assert_equal(look_up(), ROWS * [[1], [1], [-1], [-1]])
     assert files(served) == files(golden / "after")
+    assert sw.serving.apply(served, golden / "back") and files(served) == files(golden / "before")
 
 
 @pytest.mark.parametrize(
@@ -92,7 +92,7 @@ def test_the_latest_is_what_this_release_writes(tmp_path, writer, versions):
     written, golden = files(tmp_path / "after"), files(versions[-1] / "after")
     ours, theirs = (json.loads(it.pop("index.json")) for it in (written, golden))
     assert written == golden and ours.keys() == theirs.keys()
-    assert all(ours[key] == theirs[key] for key in ("stepwise_export", "checksums"))
+    assert all(ours.get(key) == theirs.get(key) for key in ("stepwise_export", "checksums"))
     assert len(ours["export"]["digest"]) == len(theirs["export"]["digest"])
 
 

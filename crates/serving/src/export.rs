@@ -132,6 +132,7 @@ impl<'a> Side<'a> {
                     dtype: order.precision.type_of(variable.dtype),
                     shape: variable.shape.clone(),
                     listed: variable.is_elastic,
+                    fill: lists::fill(variable, |bytes| _ = order.precision.round(variable.dtype, bytes, 0)),
                 },
             )
         };
@@ -258,17 +259,16 @@ impl Writer<'_> {
         let write = |(variable, before, after): (&Exported, Option<Stack>, Stack)| {
             let slice = index::Slice { variable: after.variable.name.clone(), rows: after.rows.clone() };
             let rows = self.listed(&after)?;
-            let Some((list, bytes)) = rows.encode(&slice, variable) else { return Ok((None, None)) };
+            let whole = rows.encode(&slice, variable);
             if old.is_none() {
-                return Ok((Some(store((list, bytes))?), None));
+                return Ok((whole.map(store).transpose()?, None));
             }
-            let changes =
-                before.map(|it| self.listed(&it)).transpose()?.and_then(|it| rows.changes_from(&it));
-            let patch = match changes {
-                Some(changes) => changes.encode(&slice, variable),
-                None => Some((List { replaces: true, ..list.clone() }, bytes)),
+            let list = whole.as_ref().map(|(list, _)| list.clone());
+            let patch = match before {
+                Some(before) => rows.changes_from(&self.listed(&before)?).encode(&slice, variable),
+                None => whole.map(|(list, bytes)| (List { replaces: true, ..list }, bytes)),
             };
-            Ok((Some(list), patch.map(store).transpose()?))
+            Ok((list, patch.map(store).transpose()?))
         };
         let written = if jobs.is_empty() { Vec::new() } else { self.progress.run(jobs, write)? };
         let (lists, changes): (Vec<_>, Vec<_>) = written.into_iter().unzip();
@@ -279,7 +279,7 @@ impl Writer<'_> {
         let (ids, mut values) = (self.reader.written(stack)?, Vec::new());
         self.reader.gather(stack, &ids, Use::Shipping, &mut values)?;
         self.round(stack, &mut values, 0)?;
-        Ok(Listed { ids, values })
+        Ok(Listed { ids, values, gone: Vec::new() })
     }
 
     /// Writes the changes to one file of the new export, if there are any.

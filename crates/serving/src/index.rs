@@ -67,6 +67,9 @@ pub(crate) struct Exported {
     /// Whether only the rows that have been written are exported, in lists. Since version 3.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub listed: bool,
+    /// The bytes, in hexadecimal, of each element of a row that is not listed, unless they are zeroes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fill: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,7 +129,7 @@ pub(crate) struct Patch {
     pub replacements: BTreeMap<String, Replacement>,
 }
 
-/// A file of an export, or of a delta, with listed rows. None is empty.
+/// A file of an export, or of a delta, with listed rows. None is empty, but a delta's may have only rows that have gone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct List {
@@ -135,7 +138,8 @@ pub(crate) struct List {
     pub rows: u64,
     pub bytes: u64,
     pub checksum: String,
-    /// In a delta, whether it has all the slice's rows. Otherwise it has those that are new or have changed.
+    /// In a delta, whether it has all the slice's rows. Otherwise it has those that are new or have changed, and the ids of
+    /// those that have gone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub replaces: bool,
 }

@@ -221,9 +221,17 @@ class Graph:
         self.variables[name] = Variable(self._nodes, read, index, name, shards, copies, trainable, origin)
         for end in (at for at, letter in enumerate(name) if letter == "/"):
             self._named_after[name[:end]][name] = self.variables[name]
-            if shape and 0 not in shape and shape[0] in self._elastic_rows.get(name[:end], ()):
-                self._nodes.native.make_elastic(index)
+        # An export has only an elastic variable's written rows, and one number for all the others.
+        if not isinstance(first[0], str) and not first[0].ndim and held is None:
+            self._make_elastic_if_by_row(self.variables[name])
         return self.variables[name]
+
+    def _make_elastic_if_by_row(self, variable: Variable) -> None:
+        """That is, if it is named after an elastic table by key, and has a row for each row or bucket."""
+        name, shape = variable.name, variable.shape
+        tables = (name[:at] for at, letter in enumerate(name) if letter == "/")
+        if shape and 0 not in shape and any(shape[0] in self._elastic_rows.get(it, ()) for it in tables):
+            self._nodes.native.make_elastic(variable._index)
 
     def _first_value(
         self, name: str, shape: tuple[int, ...], dtype: np.dtype, init: Any

@@ -138,6 +138,8 @@ class Variable(Tensor):
             )
         self._role = role
         self.graph._nodes.native.set_role(self._index, role, self.origin)
+        if role != "Weight":
+            self.graph._make_elastic_if_by_row(self)
         return self
 
     def __repr__(self) -> str:
