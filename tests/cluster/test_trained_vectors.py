@@ -105,10 +105,12 @@ def test_a_plain_tables_top_k_gives_the_bits_of_a_ranking_of_all_scores(session,
     queries = g.input("queries", (None, 2, 40), items.computed_dtype)
     both = [items.top_k(queries, 9), sw.top_k(queries @ items.T, 9)]
     gradients = [sw.grad(scores.sum(), queries) for scores, _ in both]
-    step = session.compile((both, gradients, items.top_k(queries[0, 0], 1)[1]))
-    (ours, theirs), gradients, one = step.run({"queries": RANDOM.normal(size=(7, 2, 40))}).value
-    np.testing.assert_equal(ours, theirs)
-    assert np.allclose(*gradients, atol=1e-4) and one == ours[1][0, 0, :1]
+    step = session.compile([*both[0], *both[1], *gradients, items.top_k(queries[0, 0], 1)[1]])
+    scores, ids, all_scores, all_ids, *gradients, one = step.run(
+        {"queries": RANDOM.normal(size=(7, 2, 40))}
+    ).value
+    np.testing.assert_equal((scores, ids), (all_scores, all_ids))
+    assert np.allclose(*gradients, atol=1e-4) and one == ids[0, 0, :1]
     for wrong, why in ((np.ones((3, 39)), "cannot be queries"), (1.0, "a matrix and queries")):
         with pytest.raises(sw.GraphError, match=why):
             items.top_k(wrong, 1)

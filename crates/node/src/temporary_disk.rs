@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use stepwise_shard::{Disk, File, Request};
 
+/// A temporary file is written in pages of this size.
 const PAGE_BYTES: usize = 4096;
 
 /// Its requests go through the system's cache, and end before they return.

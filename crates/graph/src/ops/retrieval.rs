@@ -41,8 +41,10 @@ impl Operation for BestRows {
         let ([rows, width], [count, length]) = (&table.dims[..], &queries.dims[..]) else {
             return Err(stepwise_tensor::mismatch!("it needs two matrices, not {table} and {queries}"));
         };
-        let widened = if table.dtype.size() == 2 { DType::F32 } else { table.dtype };
-        ensure!(table.dtype.is_float() && queries.dtype == widened, "{queries} cannot be queries of {table}");
+        ensure!(
+            queries.dtype.is_float() && queries.dtype == table.dtype.widened(),
+            "{queries} cannot be queries of {table}"
+        );
         let differ = |a: Option<usize>, b: Option<usize>| a.zip(b).is_some_and(|(a, b)| a != b);
         ensure!(!differ(width.known(), length.known()), "{queries} cannot be queries of {table}");
         match rest.types {

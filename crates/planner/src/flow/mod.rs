@@ -8,6 +8,7 @@ mod hashes;
 mod in_transit;
 mod layout;
 mod narrow;
+mod search;
 mod selections;
 mod sharded;
 mod ship;
@@ -120,7 +121,11 @@ impl<'a> Flow<'a> {
 
     /// The bytes of [`Self::shape`].
     pub fn bytes(&self, value: Value) -> u64 {
-        bytes_of(self.type_of(value), self.shape(value).iter().copied())
+        if self.is_only_searched(value.node) {
+            0
+        } else {
+            bytes_of(self.type_of(value), self.shape(value).iter().copied())
+        }
     }
 
     /// The least memory in which a node can run: one output and its largest input may share theirs.
@@ -130,6 +135,7 @@ impl<'a> Flow<'a> {
             bytes_of(ty, ty.dims.iter().map(|dim| dim.known().unwrap_or(0)))
         };
         let mut inputs = self.node(id).inputs.clone();
+        inputs.retain(|input| !self.is_only_searched(input.node));
         inputs.sort_unstable();
         inputs.dedup();
         let read = inputs.into_iter().map(least).fold(0, u64::saturating_add);

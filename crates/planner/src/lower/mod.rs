@@ -152,10 +152,10 @@ impl Lowering<'_> {
         let single = |wire| vec![Wires::from_slice(&[wire])];
         self.pieces[id.index()] = match &node.op {
             Op::Pure(_) if self.flow.runs_in_its_sum(id) || self.is_made_on_holders(id) => Vec::new(),
-            Op::Pure(Pure::BestRows(op)) if let Some(variables) = self.searched(id) => {
+            Op::Pure(Pure::BestRows(op)) if let Some(variables) = self.flow.searched(id) => {
                 self.search(op, &variables)
             }
-            Op::Read(_) if self.is_only_searched(id) => Vec::new(),
+            Op::Read(_) if self.flow.is_only_searched(id) => Vec::new(),
             Op::Pure(_) if self.flow.bags.skipped.contains(&id) => Vec::new(),
             Op::Pure(_) if let Some(parts) = self.flow.bags.joins.get(&id) => self.join_bags(parts),
             Op::Pure(sum) if let Some(&lookup) = self.flow.bags.lookups.get(&id) => self.pool(sum, lookup),

@@ -1,7 +1,7 @@
 //! A search for a table's best rows, which each shard does where it is. Nothing reads the table whole.
 
+use stepwise_graph::VariableRef;
 use stepwise_graph::ops::{BestRows, Search, ShardedAxis, ShardedOp};
-use stepwise_graph::{NodeId, Op, Pure, Value, VariableRef};
 use stepwise_program::{Action, Place, ShardRef};
 
 use super::Lowering;
@@ -12,31 +12,6 @@ use crate::net::{Size, WireId, Wires, Work};
 const LISTED_BYTES: u64 = 64 << 10;
 
 impl Lowering<'_> {
-    /// The variables of a node's table and of any keys, if it is a search and takes those as they are.
-    pub(super) fn searched(&self, id: NodeId) -> Option<Vec<VariableRef>> {
-        let node = self.flow.node(id);
-        let variable = |value: &Value| match self.flow.node(value.node) {
-            read if read.after.is_empty()
-                && let Op::Read(variable) = read.op =>
-            {
-                Some(variable)
-            }
-            _ => None,
-        };
-        matches!(node.op, Op::Pure(Pure::BestRows(_))).then_some(())?;
-        node.inputs.iter().step_by(2).map(variable).collect()
-    }
-
-    /// Whether all that a read is for is to name a variable to searches.
-    pub(super) fn is_only_searched(&self, read: NodeId) -> bool {
-        let only_names_it = |&reader: &NodeId| {
-            let node = self.flow.node(reader);
-            self.searched(reader).is_some() && node.inputs[1].node != read && !node.after.contains(&read)
-        };
-        let readers = self.flow.readers(read);
-        !readers.is_empty() && readers.iter().all(only_names_it) && !self.flow.fetches.contains(&read.into())
-    }
-
     pub(super) fn search(&mut self, op: &BestRows, variables: &[VariableRef]) -> Vec<Wires> {
         let (flow, table, queries) = (self.flow, variables[0], self.input(1));
         let sharding = |variable| flow.graph.variable(variable).sharding();

@@ -30,6 +30,9 @@ pub fn check(evidence: &Evidence) -> Verdict {
             (Some(Error::Invalid(why)), Ask::Move(_) | Ask::Drain(..)) => why.contains("there is no"),
             // There may be nowhere to go, or another client may have drained the place or chosen another.
             (Some(Error::Placement(_) | Error::Unavailable(_) | Error::Unconfirmed(_)), Ask::Move(_)) => true,
+            (Some(Error::Placement(why)), _) if why.message.contains("--disk) cannot be written") => {
+                evidence.causes.had_full_disk(call)
+            }
             // Only one machine may ever have joined.
             (Some(Error::Placement(why)), _) => why.message.contains("2 copies") && has_cause(),
             // It may follow a step that was turned away, or be told so when another attempt still waits.
