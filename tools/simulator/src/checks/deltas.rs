@@ -54,7 +54,7 @@ fn check_workspace(world: &World, metadata: &Metadata) -> Result<()> {
             precision: Precision::Float32,
             file_bytes: FILE_BYTES,
         };
-        export(&order, &progress).map(|_| order.destination)
+        export(&order, None, &progress).map(|_| order.destination)
     };
     let base = write(&ids[0], None)?;
     let wholes = [files_in(&base)?, files_in(&write(&ids[1], None)?)?];
