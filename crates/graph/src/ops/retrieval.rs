@@ -45,6 +45,7 @@ impl Operation for BestRows {
             queries.dtype.is_float() && queries.dtype == table.dtype.widened(),
             "{queries} cannot be queries of {table}"
         );
+        ensure!(width.known() != Some(0), "the rows of {table} are empty");
         let differ = |a: Option<usize>, b: Option<usize>| a.zip(b).is_some_and(|(a, b)| a != b);
         ensure!(!differ(width.known(), length.known()), "{queries} cannot be queries of {table}");
         match rest.types {

@@ -19,7 +19,7 @@ const SMALL: &[usize] = &[0, 1, 1, 2, 2, 3, 3, 4];
 /// Around the widths of vectors and tiles.
 const AWKWARD: &[usize] = &[1, 2, 3, 5, 7, 16, 17, 35];
 /// The distinct names among the operations, so that a generator that stops reaching some is noticed.
-const NAMES: usize = 112;
+const NAMES: usize = 113;
 /// Those that take floats to floats, but for `stop_gradient` and `no_gradient`.
 const DIFFERENTIABLE_NAMES: usize = 76;
 
