@@ -164,7 +164,12 @@ impl Backups {
             });
         }
         judges.retain(|at| !inlets[*at].parts.is_empty());
-        let (patience, tallies) = (inlets.iter().map(|_| Patience::default()).collect(), BTreeMap::new());
+        let last = self.covers.values().rfind(|cover| cover.workspace == workspace);
+        let patience = |at: usize| {
+            let like = |last: &Cover| if at == 0 { 0 } else { last.judges.last().copied().unwrap_or(0) };
+            last.map_or_else(Patience::default, |last| last.patience[like(last)].successor())
+        };
+        let (patience, tallies) = ((0..inlets.len()).map(patience).collect(), BTreeMap::new());
         self.covers.insert(id, Cover { workspace, hosts, inlets, guests, patience, judges, tallies });
         self.own = own;
     }
@@ -279,7 +284,7 @@ impl Backups {
         if let Some(fan_in) = news.closed {
             self.deadlines.remove(&(key, seat, fan_in));
         }
-        if let Some(fan_in) = news.opened {
+        if let Some(fan_in) = news.opened.filter(|_| cover.patience_of(at).knows_the_pace()) {
             let is_before = |step: &Step| {
                 step.launch.plan == plan && step.arrivals[at].lacks_any() && cover.is_running(step, at)
             };

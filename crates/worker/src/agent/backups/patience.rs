@@ -2,6 +2,10 @@
 //!
 //! All times are in nanoseconds.
 
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+
 /// A receiver at first waits this share of the usual time between steps for the last parts of a fan-in.
 const PATIENCE_SHARE: f64 = 0.25;
 /// It grows thrifty while backups are woken for more than this share of all its senders' steps.
@@ -24,14 +28,35 @@ const FALSE_ALARM: f64 = 0.04;
 const FALSE_ALARMS_FOR_A_WIN: i32 = 6;
 /// A part that has sent nothing to compare it with is late once its step has taken this long, and three times the usual.
 const LONGEST_WAIT: f64 = 5e8;
-/// The usual times follow about this many steps.
-const STEPS_REMEMBERED: f64 = 16.0;
+/// The share that is repeated follows about this many steps.
+const STEPS_REMEMBERED: f64 = 8.0;
+/// A usual time is the median of this many.
+const TIMES_REMEMBERED: usize = 9;
+/// But it grows by no more than this factor in a step, since one stall lengthens all the steps in flight.
+const MOST_GROWTH: f64 = 1.0625;
+
+/// The latest few of some times. Their median soon forgets a plan's first steps, which wait for links and for cold memory.
+#[derive(Default)]
+struct Usual {
+    latest: VecDeque<i64>,
+    median: f64,
+}
+
+impl Usual {
+    fn note(&mut self, time: i64) {
+        self.latest.truncate(TIMES_REMEMBERED - 1);
+        self.latest.push_front(time.max(1));
+        let mut times = SmallVec::<[i64; TIMES_REMEMBERED]>::from_iter(self.latest.iter().copied());
+        let median = *times.select_nth_unstable(self.latest.len() / 2).1 as f64;
+        self.median = if self.latest.len() == 1 { median } else { median.min(self.median * MOST_GROWTH) };
+    }
+}
 
 pub(super) struct Patience {
     /// The usual time from one step to the next, while there is work.
-    period: f64,
+    period: Usual,
     /// The usual time from a step's launch to its last transfer.
-    latency: f64,
+    latency: Usual,
     last_ended: i64,
     caution: f64,
     thrift: f64,
@@ -41,26 +66,33 @@ pub(super) struct Patience {
 
 impl Default for Patience {
     fn default() -> Self {
-        Self { period: 0.0, latency: 0.0, last_ended: i64::MIN, caution: 1.0, thrift: 1.0, repeated: 0.0 }
+        let (period, latency) = Default::default();
+        Self { period, latency, last_ended: i64::MIN, caution: 1.0, thrift: 1.0, repeated: 0.0 }
     }
 }
 
 impl Patience {
+    /// For the next plan, whose machines are likely to be as late as this one's.
+    pub fn successor(&self) -> Self {
+        Self { caution: self.caution, thrift: self.thrift, repeated: self.repeated, ..Self::default() }
+    }
+
+    /// Until a step has ended, it cannot tell a late part from one that is only starting.
+    pub fn knows_the_pace(&self) -> bool {
+        !self.period.latest.is_empty()
+    }
+
     /// Notes that the last transfer of a step has come.
     pub fn note_end(&mut self, launched: i64, now: i64) {
-        let follow = |usual: &mut f64, time: i64| {
-            let time = time.max(1) as f64;
-            *usual += if *usual == 0.0 { time } else { (time.min(2.0 * *usual) - *usual) / STEPS_REMEMBERED };
-        };
-        follow(&mut self.period, now - launched.max(self.last_ended));
-        follow(&mut self.latency, now - launched);
+        self.period.note(now - launched.max(self.last_ended));
+        self.latency.note(now - launched);
         self.last_ended = now;
     }
 
     /// Notes for what share of its senders a step had woken backups. Every receiver hears of those, so all grow thrifty together.
     pub fn note_repeated(&mut self, share: f64) {
         self.repeated += (share - self.repeated) / STEPS_REMEMBERED;
-        self.thrift = (self.thrift * (1.0 + (self.repeated - MOST_REPEATED) / 4.0)).clamp(1.0, MOST_THRIFT);
+        self.thrift = (self.thrift * (1.0 + (self.repeated - MOST_REPEATED) / 2.0)).clamp(1.0, MOST_THRIFT);
     }
 
     /// Notes whether it was a backup that filled an overdue receive. Where machines are only busy and never stall, few do.
@@ -76,18 +108,19 @@ impl Patience {
 
     /// From waking one of a part's backups to waking the next.
     pub fn before_next_backup(&self) -> i64 {
-        self.period as i64 + self.after_quorum(0)
+        self.period.median as i64 + self.after_quorum(0)
     }
 
     /// From a fan-in's quorum, in a step that so many others must end before. Its transfers have that many more steps to spare.
     pub fn after_quorum(&self, lead: usize) -> i64 {
-        let patience = (self.period * PATIENCE_SHARE * self.caution).max(LEAST_PATIENCE) * self.thrift.sqrt();
+        let patience =
+            (self.period.median * PATIENCE_SHARE * self.caution).max(LEAST_PATIENCE) * self.thrift.sqrt();
         (patience * (1 + lead) as f64) as i64
     }
 
     /// From a step's launch, whatever has come.
     pub fn after_launch(&self) -> i64 {
-        (LONGEST_WAIT + 3.0 * self.latency) as i64
+        (LONGEST_WAIT + 3.0 * self.latency.median) as i64
     }
 }
 
@@ -113,6 +146,16 @@ mod tests {
             (patience.steps_awake(), patience.after_quorum(0)),
             (usual.steps_awake(), usual.after_quorum(0))
         );
+    }
+
+    #[test]
+    fn a_slow_first_step_is_soon_forgotten_and_the_next_plan_is_as_thrifty() {
+        let mut patience = Patience::default();
+        (0..3).for_each(|step| patience.note_end(0, 4_000_000_000 + step * 20_000_000));
+        assert_eq!(patience.after_quorum(0), steady().after_quorum(0));
+        (0..16).for_each(|_| patience.note_repeated(0.8));
+        let next = patience.successor();
+        assert!(!next.knows_the_pace() && next.steps_awake() == LEAST_STEPS_AWAKE as usize);
     }
 
     #[test]
