@@ -8,15 +8,15 @@ Each note in [`bugs/`](bugs) is listed once. The causes are model-labelled, from
 | [The store was trusted, or tidied, on too little evidence](#the-store-was-trusted-or-tidied-on-too-little-evidence) | 85 |
 | [Intent was guessed](#intent-was-guessed) | 69 |
 | [Time was charged to the wrong call, or to none](#time-was-charged-to-the-wrong-call-or-to-none) | 68 |
-| [Memory or room was not counted](#memory-or-room-was-not-counted) | 62 |
+| [Memory or room was not counted](#memory-or-room-was-not-counted) | 63 |
 | [Arithmetic, gradients and the meaning of a graph](#arithmetic-gradients-and-the-meaning-of-a-graph) | 57 |
-| [A record was missing, or was not handed on](#a-record-was-missing-or-was-not-handed-on) | 52 |
+| [A record was missing, or was not handed on](#a-record-was-missing-or-was-not-handed-on) | 53 |
 | [Something changed between a check and its use](#something-changed-between-a-check-and-its-use) | 48 |
 | [A loop went on wrongly after a loss](#a-loop-went-on-wrongly-after-a-loss) | 46 |
 | [Two things had one name](#two-things-had-one-name) | 41 |
 | [One job paid for another](#one-job-paid-for-another) | 37 |
 | [Shards were placed or moved badly](#shards-were-placed-or-moved-badly) | 37 |
-| [Files and services are not as specified](#files-and-services-are-not-as-specified) | 36 |
+| [Files and services are not as specified](#files-and-services-are-not-as-specified) | 37 |
 | [Processes, signals and threads](#processes-signals-and-threads) | 36 |
 | [A repeat was taken for a new call, or the reverse](#a-repeat-was-taken-for-a-new-call-or-the-reverse) | 31 |
 | [Health was misjudged](#health-was-misjudged) | 25 |
@@ -420,6 +420,7 @@ Each buffer, queue and copy had an allowance of its own, or none.
 - [The pending gradients of steps in flight pass a quota](bugs/pending_gradients_of_steps_in_flight_pass_a_quota.md)
 - [Versions that are pinned behind a staged write take memory that nothing reserved](bugs/pins_behind_a_staged_write_escape_task_memory.md)
 - [A plan passed the memory check and never ran](bugs/plan_passes_the_memory_check_and_never_runs.md)
+- [A prediction scored one file again and again](bugs/prediction_scores_one_file_for_ever.md)
 - [The answers to clients' reads are not counted on a task](bugs/reads_escape_task_memory.md)
 - [A recovery is placed by the pending gradients at the crash](bugs/recovery_is_placed_by_the_pending_gradients_at_the_crash.md)
 - [A recovery on a slow store fails without a temporary folder](bugs/recovery_on_a_slow_store_fails_without_a_temporary_folder.md)
@@ -530,6 +531,7 @@ It was only in one leader's memory, or a copy, fork or restore left it behind.
 - [An election hid a workspace that was being recovered](bugs/election_hides_a_workspace_that_is_being_recovered.md)
 - [An evaluation accepts a column that means something else](bugs/evaluate_accepts_a_column_that_means_something_else.md)
 - [`evaluate` refuses a checkpoint from before a reshard](bugs/evaluate_refuses_a_checkpoint_from_before_a_reshard.md)
+- [A followed column was read from another of the same letters](bugs/followed_column_is_read_from_its_namesake.md)
 - [Following forgot the nightly files outside its first folder](bugs/following_forgets_nightly_files_outside_its_folder.md)
 - [A forgotten loop leaves batches out of its callback](bugs/forgotten_loop_leaves_batches_out_of_its_callback.md)
 - [A fork forgets a raise of copies](bugs/fork_forgets_a_raise_of_copies_and_loses_steps.md)
@@ -827,6 +829,7 @@ Real writers, libraries and file systems differ from the common case.
 - [An export to a full disk succeeded with a cut file](bugs/export_to_a_full_disk_succeeds_with_a_cut_file.md)
 - [Exports need a lock daemon](bugs/exports_need_a_lock_daemon.md)
 - [A cache of missing names hides the next fence](bugs/fenced_out_cluster_confirms_saves_behind_a_lookup_cache.md)
+- [A following loop ended at an empty mark, or a file that moved before it was read](bugs/following_loop_ends_at_a_harmless_change.md)
 - [ISO times from PostgreSQL and DuckDB are refused](bugs/iso_times_from_postgres_and_duckdb_are_refused.md)
 - [One broken answer of a bucket fails a dataset or an export](bugs/one_broken_answer_of_a_bucket_fails_a_dataset_or_an_export.md)
 - [One reset connection failed a save](bugs/one_reset_connection_fails_a_save.md)

@@ -5,6 +5,7 @@ import itertools
 import os
 import shutil
 import threading
+import warnings
 
 import numpy as np
 import pyarrow as pa
@@ -383,6 +384,42 @@ def test_a_file_beside_its_conversion_is_left_out(tmp_path):
     (tmp_path / "a.csv").write_text("id\n0\n1\n")
     train(session := sw.serial(), tmp_path)
     assert_once(session, range(2))
+
+
+def test_an_empty_file_is_left_out_until_it_has_rows(tmp_path):
+    def fill(index, _):
+        (tmp_path / "000000_0").write_bytes(parquet(range(2, 4))) if index == 0 else None
+
+    land(tmp_path, "a.parquet", range(2))
+    for name in "DONE", "000000_0":
+        (tmp_path / name).touch()
+    with warnings.catch_warnings(action="error"):
+        sw.fit(*model(session := sw.serial(), tmp_path, idle_seconds=1.5), on_result=fill, patience=0.5)
+    assert_once(session, range(4))
+
+
+@pytest.mark.parametrize("change", ["touched", "moved"])
+def test_a_loop_goes_on_if_a_file_changes_that_it_has_taken_but_not_read(session, tmp_path, change):
+    def tidy(index, _):
+        if index == 2:
+            for path in (tmp_path / f"{at}.parquet" for at in range(1, 6)):
+                path.touch() if change == "touched" else path.rename(path.with_name(f"m{path.name}"))
+
+    for at in range(6):
+        land(tmp_path, f"{at}.parquet", range(100 * at, 100 * at + 100))
+    with warnings.catch_warnings(action="ignore"):
+        sw.fit(*model(session, tmp_path, window=50, idle_seconds=0.5), in_flight=1, on_result=tidy)
+    assert_once(session, range(600))
+
+
+@pytest.mark.parametrize("both_come", ["first", "last"])
+def test_a_column_is_not_read_from_two_that_differ_only_in_case(tmp_path, both_come):
+    tables = [{"id": [1, 2], "ID": [5, 5]}, {"ID": [7, 8]}][:: 1 if both_come == "first" else -1]
+    pq.write_table(pa.table(tables[0]), tmp_path / "a.parquet")
+    train(session := sw.serial(), tmp_path)
+    pq.write_table(pa.table(tables[1]), tmp_path / "b.parquet")
+    with pytest.raises(sw.InvalidRequest, match=r"b\.parquet: column 'id' .* 'ID' and 'id'"):
+        train(session, tmp_path)
 
 
 def test_a_batch_that_is_not_finite_is_skipped_and_later_files_are_read(session, tmp_path):

@@ -295,3 +295,19 @@ def test_the_marker_does_not_let_its_readers_write(tmp_path, monkeypatch):
                 eventually(lambda: step.run({"order": (-1, 0, 0, 1, hash), "row": [7]}).value[2] == 2)  # noqa: B023
         model.predict()
         model.assert_whole(0)
+
+
+@pytest.mark.parametrize("file_bytes", [32 << 20, 1 << 30])
+def test_wide_rows_make_files_that_fit_their_task_or_an_error_that_says_so(tmp_path, monkeypatch, file_bytes):
+    def unstated(rows, scores):
+        return {"vector": (scores[:, None] + sw.arange(sw.size(rows[:1]) * 4000)).astype("float32")}
+
+    monkeypatch.setattr(predicting, "FILE_BATCHES", 256)
+    monkeypatch.setattr(predicting, "FILE_BYTES", file_bytes)
+    with local(tmp_path, compute_memory="200MiB") as cluster:
+        model = Model(cluster.session("scores"), tmp_path, unstated)
+        if file_bytes == 32 << 20:
+            assert len(model.predict(patience=30).files) == 3
+            return
+        with pytest.raises(sw.Error, match="task_memory"):
+            model.predict(patience=30)

@@ -121,19 +121,27 @@ impl Job {
         if self.written.contains(&file) || numbers.is_empty() {
             return Ok(if numbers.is_empty() { FileState::Lacking } else { FileState::Written });
         }
-        if self.writes.values().filter(|it| it.get().is_none()).count() >= MOST_WRITES {
+        // For the file's bytes, and for the pages and levels on their way there.
+        let columns = self.batches.range(numbers.clone()).flat_map(|(_, it)| &it.columns);
+        let (bytes, account) = (2 * columns.map(|it| it.bytes().len()).sum::<usize>(), account::current());
+        let under_way = self.writes.values().filter(|it| it.get().is_none()).count();
+        if under_way >= MOST_WRITES
+            || under_way > 0 && account.as_ref().is_some_and(|it| !it.has_room_for(bytes))
+        {
             return Ok(FileState::Writing);
         }
+        // The step itself is refused, so the leader may give the writing to another task.
+        let memory = Reservation::of(bytes)?;
         let batches = Vec::from_iter(self.batches.extract_if(numbers.clone(), |_, _| true).map(|(_, it)| it));
         let found = batches.iter().fold(0i64, |sum, it| sum.wrapping_add(it.hash));
         if (batches.len() as u64, found) != (numbers.end - numbers.start, hash) {
             return Ok(FileState::Lacking);
         }
-        let (outcome, account) = (Arc::<OnceLock<_>>::default(), account::current());
+        let outcome = Arc::<OnceLock<_>>::default();
         let (told, own, roots) = (outcome.clone(), Target::clone(target), roots.clone());
         let work = move || {
             let _charging = account.map(charging);
-            told.get_or_init(|| write(&roots, &own, file, batches));
+            told.get_or_init(|| write(&roots, &own, file, batches, memory));
         };
         let thread = std::thread::Builder::new().name("outbox".into()).spawn(work);
         thread.map_err(|error| DataError::no_thread(&target.folder, error))?;
@@ -142,14 +150,11 @@ impl Job {
     }
 }
 
-fn write(roots: &Roots, target: &Target, file: u64, batches: Vec<Batch>) -> Result<()> {
+fn write(roots: &Roots, target: &Target, file: u64, batches: Vec<Batch>, _memory: Reservation) -> Result<()> {
     let seal = String::from_iter(Sha256::digest(&target.token).iter().map(|byte| format!("{byte:02x}")));
     let (name, folder) =
         (format!("part-{file:06}-{}.parquet", &seal[..TAG_DIGITS]), roots.folder(&target.folder)?);
     let batches = Vec::from_iter(batches.iter().map(|it| &it.columns[..]));
-    // For the file's bytes, and for the pages and levels on their way there.
-    let _memory =
-        Reservation::of(2 * batches.iter().copied().flatten().map(|it| it.bytes().len()).sum::<usize>())?;
     let bytes =
         parquet_of(&target.columns, &batches).map_err(|error| DataError::file(&target.folder, error))?;
     folder.put_while(&name, bytes.into(), || match folder.get(MARKER)? {

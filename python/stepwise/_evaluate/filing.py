@@ -5,7 +5,7 @@ The writer may lose what it holds at any time. A file is then scored again, whic
 
 from __future__ import annotations
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -33,6 +33,8 @@ class Filing:
         """Those that have been heard of each open file."""
         self._asked: deque[Order] = deque()
         """For the files that have been accepted, in turn."""
+        self.losses = Counter[int]()
+        """How often the writer has lost each file, since it last wrote any."""
 
     def __bool__(self) -> bool:
         """Whether any file is still to be written."""
@@ -61,7 +63,9 @@ class Filing:
             del self._hashes[asked.file]
             if state == _WRITTEN:
                 written = asked.file
+                self.losses.clear()
             else:
+                self.losses[asked.file] += 1
                 self._unscored.appendleft(asked.file)
         if order.batch < 0:
             return None, written

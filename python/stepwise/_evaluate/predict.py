@@ -13,7 +13,8 @@ import os
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any
 
 import numpy as np
 from tqdm.auto import tqdm
@@ -38,6 +39,8 @@ FILE_ROWS, FILE_BYTES, FILE_BATCHES = 1 << 20, 32 << 20, 256
 """A prediction's file ends at whichever of these comes first. A fault costs the files that are open."""
 POLL_SECONDS = 0.01
 """The pause before the writer is asked again, when there is nothing to score meanwhile."""
+MOST_LOSSES = 10
+"""A prediction gives up once one file has been lost so many times, and no other written meanwhile."""
 _ORDER = "predict/order"
 
 
@@ -160,14 +163,11 @@ class _Predicting(Scoring):
         token = f"predict-{secrets.token_hex(16)}"
         self._patiently(destination.check_is_empty)
         self._patiently(lambda: self._check_columns(session))
+        rows = min(FILE_ROWS, FILE_BYTES // max(self._row_bytes(), 1))
         variables = self._identify() if wanted is None else None
         saved = self._patiently(
             lambda: session.keep(self._find(wanted or session.save()), token, replace=True)
         )
-        row_bytes = sum(
-            it.dtype.itemsize * math.prod(n or 1 for n in it.shape[1:]) for it in self._fetch.values()
-        )
-        rows = min(FILE_ROWS, FILE_BYTES // row_bytes)
         size = min(max(rows // self._data._order.batch_size, 1), FILE_BATCHES)
         job: Job | None = Job(seal_of(token), self._work, size, saved.id, saved.step, variables)
         try:
@@ -181,6 +181,17 @@ class _Predicting(Scoring):
         if job is None:
             raise InvalidRequest(f"{destination.folder} is being changed by another program")
         return job
+
+    def _row_bytes(self) -> int:
+        """A width that the graph does not state is that of the first batch."""
+        columns: Mapping[Any, Tensor | np.ndarray] = self._fetch
+        if any(None in it.shape[1:] for it in columns.values()):
+            session = self._step.session
+            step = Reader(session, self._fetch, self._step._updates, self._fed, self._step._placer)
+            columns = self._patiently(lambda: step.run(self._feeds_of(0))).value
+        return sum(
+            max(it.dtype.itemsize, 4) * math.prod(n or 1 for n in it.shape[1:]) for it in columns.values()
+        )
 
     def _release(self, name: str) -> None:
         with self._patiently(self._step.session._open_onlooker) as it, contextlib.suppress(CheckpointError):
@@ -255,6 +266,12 @@ class _Predicting(Scoring):
                 if written is not None:
                     bar.update(len(filing.batches_of(written)))
                     deadline = math.inf
+                elif filing.losses[order.file] >= MOST_LOSSES:
+                    raise Unavailable(
+                        f"a file of {self._destination.folder} has been lost {MOST_LOSSES} times by the task "
+                        "that was to write it. Unless machines keep failing, no compute task has the memory: "
+                        f"it needs about {5 * FILE_BYTES >> 20} MiB beside the step's, within 'task_memory'"
+                    )
                 elif order.file >= 0:
                     deadline = min(deadline, time.monotonic() + self._patience)
                     if time.monotonic() >= deadline:

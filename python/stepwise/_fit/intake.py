@@ -7,6 +7,7 @@ is committed again after a rollback, so the batches that are run again are the s
 
 from __future__ import annotations
 
+import bisect
 import contextlib
 import math
 import threading
@@ -22,6 +23,7 @@ from stepwise._session.records import Result
 from stepwise._session.step import CompiledStep
 from stepwise.data import _label_of
 from stepwise.data.followed import NO_BATCH, OVERTAKEN, Followed, Overtaken, first_page
+from stepwise.data.known import changed_among
 from stepwise.data.landings import LINGER_SECONDS, Landings
 from stepwise.data.outset import explained
 from stepwise.errors import KeyConflict, StepFailed, Unavailable
@@ -83,10 +85,13 @@ class Intake:
             while stream.under_way:
                 stream.under_way.popleft()[1].exception()
 
-    def check_failure(self, error: StepFailed) -> None:
-        """A batch finds no files only if another session has taken batches too."""
+    def check_failure(self, error: StepFailed, index: int) -> None:
+        """Raises `Overtaken` if this batch may succeed once the loop has found its place again."""
+        # A batch finds no files only if another session has taken batches too.
         if self._streams and (error.reason or "").endswith(NO_BATCH):
             raise Overtaken(OVERTAKEN)
+        if any(it.is_about_changed_file(error, index) for it in self._streams):
+            raise Overtaken(str(error))
 
 
 class _Stream:
@@ -165,6 +170,21 @@ class _Stream:
         self._meanings.update(meanings)
         self._count, self._number = count + 1, self._number + 1
         self._scout.ask_beyond(self._count)
+        return True
+
+    def is_about_changed_file(self, error: StepFailed, index: int) -> bool:
+        """Whether it names a file of this batch that has been changed or moved since it was taken."""
+        assert self._scout is not None, "the loop has found its place"
+        records, place = self._scout.landings.log.records, self._dataset._following.place
+        at = bisect.bisect_right(records, index, hi=self._count, key=lambda it: self._index_at(it.end))
+        files = records[at].files if at < self._count else ()
+        named = [it for it in files if f"{place.folder}/{it.name}" in str(error)]
+        with explained(self._dataset):
+            if not changed_among(place, named):
+                return False
+        # Its plan has the file as it was.
+        self.close()
+        self._scout = None
         return True
 
     def planned(self) -> float:

@@ -333,7 +333,7 @@ class Loop:
         try:
             result = self.submitter.settle(index, self.window[0])
         except StepFailed as error:
-            self.intake.check_failure(error)
+            self.intake.check_failure(error, index)
             self._skip_or_raise(error, index)
             return
         self.window.popleft()

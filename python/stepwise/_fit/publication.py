@@ -39,7 +39,7 @@ class Publication:
         A server calls it again and again with the last that it has read, which costs one look at each time.
         """
         if after is not None:
-            later = itertools.count(int(after.partition("?")[0].rstrip("/")[-10:]) + 1)
+            later = itertools.count(int(after.removesuffix(self._parts()[1]).rstrip("/")[-10:]) + 1)
             return [self._place(it) for it in itertools.takewhile(self._describe, later)]
         numbers = self._numbers()
         for at in reversed(range(len(numbers))):

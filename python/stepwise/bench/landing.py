@@ -2,7 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
+import secrets
+import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
@@ -37,7 +41,7 @@ class Landing:
 
     def write_old(self) -> None:
         """They differ only in their numbers, so that 100,000 take seconds."""
-        numbers, folder = np.arange(OLD_FILE_ROWS), _Folder(self.location)
+        numbers, folder = np.arange(OLD_FILE_ROWS), Folder(self.location)
         plain = {"compression": "none", "use_dictionary": False, "write_statistics": False}
         template = self._encoded(0, _PLACEHOLDER, OLD_FILE_ROWS, **plain)
 
@@ -51,7 +55,7 @@ class Landing:
 
     def write_new(self, files: range, began: float) -> list[float]:
         """Lands each on time, whatever becomes of the others, and says when."""
-        folder = _Folder(self.location)
+        folder = Folder(self.location)
 
         def write(file: int) -> float:
             data = self._encoded(file + 1, self.old_rows + file * self.rows, self.rows)
@@ -63,15 +67,31 @@ class Landing:
             return list(threads.map(write, files))
 
     def _encoded(self, key: int, first: int, count: int, **how: Any) -> bytes:
-        table = as_table(self.clicks.feeds(count, self.seed, key) | {"row": np.arange(first, first + count)})
-        import pyarrow as pa
-        import pyarrow.parquet as pq
-
-        pq.write_table(table, sink := pa.BufferOutputStream(), **how)
-        return bytes(sink.getvalue())
+        rows = np.arange(first, first + count)
+        return encoded(self.clicks.feeds(count, self.seed, key) | {"row": rows}, **how)
 
 
-class _Folder:
+def encoded(examples: dict[str, np.ndarray], **how: Any) -> bytes:
+    table = as_table(examples)
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    pq.write_table(table, sink := pa.BufferOutputStream(), **how)
+    return bytes(sink.getvalue())
+
+
+@contextlib.contextmanager
+def new_folder(root: str) -> Iterator[str]:
+    """One in a bucket is left there."""
+    if root.startswith("s3://"):
+        prefix, mark, query = root.partition("?")
+        yield f"{prefix.rstrip('/')}/{secrets.token_hex(4)}{mark}{query}"
+        return
+    with tempfile.TemporaryDirectory(prefix="stepwise-", dir=root) as folder:
+        yield folder
+
+
+class Folder:
     """A local one, or a bucket's prefix whose URL has an endpoint and keys."""
 
     def __init__(self, location: str) -> None:
@@ -97,3 +117,9 @@ class _Folder:
             stream.write(data)
         if written != path:
             self._files.move(written, path)
+
+    def table(self) -> Any:
+        """All its rows."""
+        import pyarrow.parquet as pq
+
+        return pq.read_table(self._path, filesystem=self._files)

@@ -7,7 +7,6 @@ import contextlib
 import dataclasses
 import logging
 import multiprocessing
-import secrets
 import tempfile
 import threading
 import time
@@ -20,7 +19,7 @@ import numpy as np
 
 import stepwise as sw
 from stepwise.bench.clicks import FEATURES, NUMBERS
-from stepwise.bench.landing import FILES_A_SECOND, Landing
+from stepwise.bench.landing import FILES_A_SECOND, Landing, new_folder
 from stepwise.bench.larkspur import FULL_BATCH, FULL_SHARDS, INITIAL_ACCUMULATOR, RATE, Ranker
 from stepwise.bench.night import bad_night
 from stepwise.bench.options import Options
@@ -40,18 +39,8 @@ def online(options: Options) -> dict[str, Any]:
         options = options.with_size(8, 16, 6)
     with tempfile.TemporaryDirectory(prefix="stepwise-", dir=options.data) as scratch:
         root = options.input_folder or scratch
-        with open_site(dataclasses.replace(options, input_folder=root)) as site, _new_folder(root) as folder:
+        with open_site(dataclasses.replace(options, input_folder=root)) as site, new_folder(root) as folder:
             return _Run(site, folder, Path(scratch, "published")).measure()
-
-
-@contextlib.contextmanager
-def _new_folder(root: str) -> Iterator[str]:
-    if root.startswith("s3://"):
-        prefix, mark, query = root.partition("?")
-        yield f"{prefix.rstrip('/')}/{secrets.token_hex(4)}{mark}{query}"
-        return
-    with tempfile.TemporaryDirectory(prefix="landing-", dir=root) as folder:
-        yield folder
 
 
 def _ranker(options: Options, shards: int) -> Ranker:

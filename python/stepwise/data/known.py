@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import json
 import posixpath
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -11,10 +12,10 @@ from stepwise.data import survey
 from stepwise.data.columns import Column
 from stepwise.data.evidence import Digest
 from stepwise.data.ledger import hash_of, kind_in
-from stepwise.data.listing import Place
+from stepwise.data.listing import BadFiles, Place
 from stepwise.data.passes import with_meanings
 from stepwise.data.survey import File, Survey
-from stepwise.data.taken import Record
+from stepwise.data.taken import Record, Spelling
 
 
 class Terms(NamedTuple):
@@ -60,6 +61,12 @@ def survey_each(
     return found
 
 
+def changed_among(place: Place, files: Sequence[File]) -> list[File]:
+    """Those that are no longer there as they were."""
+    now = survey_each(place, [it.name for it in files], {}) if files else []
+    return [old for old, it in zip(files, now, strict=True) if not isinstance(it, Whole) or it.file != old]
+
+
 class Known:
     """What some records add up to."""
 
@@ -72,7 +79,7 @@ class Known:
         self.excused: set[str] = set()
         self.nightly: dict[int, dict[int, bool]] = {}
         """As in a `Record`."""
-        self._folder = ""
+        self._folder, self._spellings = "", set[Spelling]()
         self.meanings: dict[int, int] = {}
         for record in records:
             self.add(record)
@@ -84,6 +91,7 @@ class Known:
             self.nightly.setdefault(footer, {})[contents] = is_finished
         self.excused.update(record.excused)
         self.meanings.update(record.meanings)
+        self._spellings.update(record.spellings)
         for file in record.files:
             self.files[file.name] = file
             self.excused.discard(file.name)
@@ -115,7 +123,26 @@ class Known:
             with_meanings(self.meanings, found, True, group[0].file.name).items() - self.meanings.items()
         )
         batches = -(-sum(it.file.rows for it in group) // terms.batch_size)
-        return Record(first, batches, tuple(it.file for it in group), meanings=tuple(sorted(meanings))), found
+        record = Record(first, batches, tuple(it.file for it in group), meanings=tuple(sorted(meanings)))
+        return record._replace(spellings=self._new_spellings(terms, group)), found
+
+    def _new_spellings(self, terms: Terms, group: Sequence[Whole]) -> tuple[Spelling, ...]:
+        """A name may differ in case from file to file, unless some file has both."""
+        new, sources = set[Spelling](), [it.source or name for name, it in terms.columns.items()]
+        for whole in group:
+            alike = collections.defaultdict(list)
+            for name in whole.surveyed["names"]:
+                alike[name.lower()].append(name)
+            names = zip(sources, (it[1] for it in whole.surveyed["columns"]), strict=False)
+            new |= {(source, it, tuple(alike[it.lower()])) for source, it in names if it}
+        every = self._spellings | new
+        for source, _, together in (it for it in every if it[2][1:]):
+            if len(read := {name for own, name, _ in every if own == source and name in together}) > 1:
+                raise BadFiles(
+                    f"{terms.place.folder}/{group[0].file.name}: column {source!r} would be read from "
+                    f"different columns of the files: {' and '.join(map(repr, sorted(read)))}"
+                )
+        return tuple(sorted(new - self._spellings))
 
     def _has_meaning(self, name: str, column: Column) -> bool:
         return kind_in(self.meanings, ((column.source or name).lower(), survey.role_of(column))) is not None

@@ -14,13 +14,14 @@ from typing import NamedTuple
 from stepwise import _core
 from stepwise.data import listing, survey, tables
 from stepwise.data.evidence import Evidence
-from stepwise.data.known import Known, Terms, Whole, survey_each
+from stepwise.data.known import Known, Terms, Whole, changed_among, survey_each
 from stepwise.data.ledger import Entry, Status
 from stepwise.data.links import Links
 from stepwise.data.listing import BadFiles
 from stepwise.data.passes import SAY_WHAT_WAS_READ, Refusal
 from stepwise.data.survey import File, Survey
 from stepwise.data.taken import Log, Record
+from stepwise.errors import StepFailed
 
 SURVEYED_AHEAD = 256
 """A loop that follows a folder reads the footers of so many files before their turn."""
@@ -34,6 +35,7 @@ LONGEST_RETRY_SECONDS = 1.0
 """A followed file with no footer is opened again this often at least."""
 _ENTRY_BYTES = 64
 """What a file takes in the queue beside its name."""
+_EMPTY = "it is empty, so it may be a mark, or may have yet to be written"
 _SAY_WHICH = (
     "If its rows have been trained on, delete it, or name it in the dataset's resume(session, "
     "already_read=[...]). To train on it, give it to the dataset's take(session, [...])"
@@ -122,7 +124,11 @@ class Landings:
             return None
         few = f"it has too few rows to give one to each of {self._terms.lanes} replicas"
         reasons = {it: few for it in self._ready} | {name: it.reason for name, it in self._doubts.items()}
-        return [f"{self._terms.place.folder}/{name}: {reason}" for name, reason in reasons.items()]
+        return [
+            f"{self._terms.place.folder}/{name}: {reason}"
+            for name, reason in reasons.items()
+            if reason != _EMPTY
+        ]
 
     def _refuse_tables(self, names: list[str]) -> None:
         place = self._terms.place
@@ -185,7 +191,12 @@ class Landings:
                 self._doubts.pop(name, None)
             else:
                 is_begun = not place.bucket and listing.is_shorter(f"{place.folder}/{name}", 4)
-                self._doubt(name, survey.NOT_PARQUET, self._patience if is_begun else GRACE_SECONDS)
+                reason = (
+                    _EMPTY
+                    if is_begun and listing.is_shorter(f"{place.folder}/{name}", 1)
+                    else survey.NOT_PARQUET
+                )
+                self._doubt(name, reason, self._patience if is_begun else GRACE_SECONDS)
             self._stamps.pop(name, None)
 
     def _stamp_of(self, name: str) -> int | None:
@@ -256,6 +267,10 @@ class Landings:
     def _doubt(self, name: str, reason: str, limit: float) -> None:
         now, last = time.monotonic(), self._doubts.get(name)
         since = last.since if last and last.limit == limit else now
+        if now - since >= limit and reason == _EMPTY:
+            # The sweep would see it change.
+            self._doubts.pop(name, None)
+            return
         if now - since >= limit:
             waited = f", and it has not changed for {now - since:.0f} s. Mend or delete it" * (
                 limit > GRACE_SECONDS
@@ -291,7 +306,15 @@ class Landings:
         if not terms.files_expire:
             if (sampling := self._sampling(found)) is not None:
                 return sampling._replace(first=self.log.end())
-            record = self._without_copied_rows(record, found)
+            try:
+                record = self._without_copied_rows(record, found)
+            except StepFailed:
+                if not (changed := changed_among(terms.place, record.files)):
+                    raise
+                for file in changed:
+                    self._unready(file.name)
+                    self._note(file.name, file.stamp, now)
+                return None
         for whole in group:
             self._unready(whole.file.name)
         return record

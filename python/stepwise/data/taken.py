@@ -29,6 +29,10 @@ _FIRST_PAGE_WORDS, _LARGEST_PAGE_WORDS = 1 << 14, 1 << 22
 _FORMAT = 1
 
 
+Spelling = tuple[str, str, tuple[str, ...]]
+"""A column's name in the program, its name in a file, and all there that differ from that only in case."""
+
+
 class Record(NamedTuple):
     """With batches it is a *segment*: files that are shuffled and read together, as an epoch's are."""
 
@@ -49,6 +53,8 @@ class Record(NamedTuple):
     """If any, the folder that is now followed, from which names are paths. It then has no batches."""
     nightly: tuple[tuple[int, int, bool], ...] = ()
     """A ledger's files that the folder lacked: each one's footer and contents, and if it was finished."""
+    spellings: tuple[Spelling, ...] = ()
+    """Those that no earlier record has."""
 
     @property
     def end(self) -> int:
