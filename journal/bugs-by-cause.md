@@ -237,6 +237,7 @@ Backups, copies and damage look like the store in use. Each proof was a request 
 
 Names, shapes and samples stood in for what a program could have declared.
 
+- [Reading a table's counts turned off the refusal of a table with no keys](bugs/counts_lets_pretrained_vectors_be_dropped.md)
 - [A listed export was silent about the rows that it did not list](bugs/listed_exports_hide_what_they_do_not_list.md)
 - [A warm start with "append" fills a padding row with random numbers](bugs/appended_table_gets_a_random_padding_row.md)
 - [With "append", a padding row is random if the table has a second row of zeroes](bugs/appended_table_with_another_zero_row_gets_a_random_padding_row.md)
@@ -385,6 +386,7 @@ The bound of 30 s rests on telling a stall from honest work, for each kind of wa
 
 Each buffer, queue and copy had an allowance of its own, or none.
 
+- [The room of a table with billions of rows was counted wrongly](bugs/elastic_tables_were_counted_wrongly.md)
 - [The reads of abandoned warm starts piled up on a task](bugs/abandoned_file_reads_escape_task_memory.md)
 - [The small writes of abandoned warm starts, and their ids, took any amount of a task's memory](bugs/abandoned_small_writes_escape_task_memory.md)
 - [The writes of abandoned warm starts took any amount of a task's memory](bugs/abandoned_writes_escape_task_memory.md)
@@ -888,6 +890,7 @@ Real writers, libraries and file systems differ from the common case.
 
 Any request can be sent again, and any program run again.
 
+- [A program that was run again inserted its vectors over the trained ones](bugs/rerun_inserts_over_trained_rows.md)
 - [A cancel is unsure beside other work under its key](bugs/cancel_is_unsure_beside_other_work_under_its_key.md)
 - [A cancelled key commits when its own session connects again](bugs/cancelled_key_commits_when_its_own_session_reconnects.md)
 - [A cancelled key commits when its twin reconnects](bugs/cancelled_key_commits_when_its_twin_reconnects.md)

@@ -6,6 +6,7 @@ A table is ordinary variables, so it commits, saves and rolls back as any other 
 from __future__ import annotations
 
 import dataclasses
+import hashlib
 import json
 import math
 from typing import Any, NamedTuple
@@ -175,12 +176,16 @@ class KeyedEmbedding:
         keys = sw.take_along_axis(self.keys[slots // WAYS], slots[..., None] % WAYS, -1)[..., 0]
         return sw.where(is_found, scores, -np.inf), sw.where(is_found, keys, NO_KEY)
 
-    def insert(self, session: sw.Session, keys: Any, rows: Any) -> None:
+    def insert(self, session: sw.Session, keys: Any, rows: Any, *, key: str | None = None) -> None:
         """Gives each key its row, as when a table starts from trained vectors. Of duplicates the last wins.
 
         A new key is admitted at once, with fresh optimizer state, and evicts none. It takes a step for each
         16 MiB of `rows`, which may be a `numpy.memmap`. If a key has no room, its step raises `StepFailed`
         and changes nothing. After any error, the whole call can be repeated.
+
+        A named run makes each insertion once, so a program that is run again keeps what it has trained since.
+        If a later session of the run has other rows for the same keys, that raises `KeyConflict`, unless the
+        call has a new `key`.
         """
         keys, rows = _as_keys(keys, self._operation), np.asarray(dtypes.from_dlpack(rows))
         if keys.ndim != 1 or rows.shape != (len(keys), self.width):
@@ -198,10 +203,19 @@ class KeyedEmbedding:
         places = np.sort(places[~is_blank])
         inputs, effects = self._upkeep.insertion()
         step, count = session.compile(updates=effects), max(1, _INSERTED_BYTES // (8 * (self.width + 1)))
+        what = self._insertion_name(session, distinct) if key is None and session._is_named else None
+        key = key if what is None else f"insert-{what}-{session._insertions[what]}"
         for first in range(0, len(places), count):
             some = places[first : first + count]
             some = some[np.argsort(keys[some])]
-            step.run(dict(zip(inputs, (keys[some], rows[some]), strict=True)))
+            step.run(dict(zip(inputs, (keys[some], rows[some]), strict=True)), key=key and f"{key}/{first}")
+        if what is not None:
+            session._insertions[what] += 1
+
+    def _insertion_name(self, session: sw.Session, keys: np.ndarray) -> str:
+        """A table that has been dropped and made again is another."""
+        [info] = (it for it in session.variables() if it.name == self.name)
+        return hashlib.sha256(f"{self.name} {info._id} ".encode() + keys.tobytes()).hexdigest()[:24]
 
     def counts(self, session: sw.Session) -> KeyCounts:
         """How many keys it has admitted, evicted and turned away."""

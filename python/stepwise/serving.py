@@ -81,9 +81,18 @@ class ListedRows:
     def __len__(self) -> int:
         return self.shape[0]
 
+    def _checked(self, ids: Any) -> np.ndarray:
+        ids = np.asarray(range(len(self))[ids] if isinstance(ids, slice) else ids)
+        if ids.size and not (ids.dtype.kind in "iu" and ids.min() >= -len(self) and ids.max() < len(self)):
+            raise IndexError(f"it takes a slice, or the numbers of some of its {len(self)} rows")
+        return ids.astype(np.int64) % len(self)
+
+    def __array__(self, *_: Any, **__: Any) -> np.ndarray:
+        raise TypeError(f"it has {len(self)} rows, of which only `ids` are stored: index it instead")
+
     def __getitem__(self, index: Any) -> np.ndarray:
         ids, *columns = index if isinstance(index, tuple) else (index,)
-        ids = np.asarray(ids)
+        ids = self._checked(ids)
         found = np.full((*ids.shape, *self.shape[1:]), self.fill, self.rows.dtype)
         places = np.asarray(self.ids.searchsorted(ids))
         is_listed = self.ids.searchsorted(ids, "right") > places
@@ -91,9 +100,7 @@ class ListedRows:
         return found[(slice(None),) * ids.ndim + tuple(columns)]
 
     def __setitem__(self, ids: Any, rows: Any) -> None:
-        ids = np.asarray(ids)
-        if ids.size and not (ids.dtype.kind in "iu" and ids.min() >= 0 and ids.max() < len(self)):
-            raise IndexError(f"ids are integers from 0 to {len(self) - 1}")
+        ids = self._checked(ids)
         rows = np.broadcast_to(np.asarray(rows, self.rows.dtype), (*ids.shape, *self.shape[1:]))
         if len(new := np.unique(ids[self.ids.searchsorted(ids, "right") == self.ids.searchsorted(ids)])):
             places = self.ids.searchsorted(new)

@@ -83,6 +83,26 @@ def test_an_insertion_turns_no_key_away_in_silence(session):
     assert (look(session, items, KEYS[:8]) == VECTORS[:8]).all()
 
 
+def test_a_named_run_makes_each_insertion_once(cluster):
+    def program(vectors=VECTORS):
+        with cluster.session("once", run="night") as session:
+            items = table()
+            loss = sw.square(items(items.graph.input("keys", (None,), "int64"))).sum()
+            step = session.compile(loss, sw.optim.Adagrad(0.1).minimize(loss))
+            for sign in (1, -1, 1):
+                items.insert(session, KEYS, sign * vectors)
+            sw.fit(step, [{"keys": KEYS}] * 5, progress=False)
+            return look(session, items, KEYS)
+
+    trained = program()
+    assert 0 < np.abs(trained - VECTORS).max() < 0.6 and (program() == trained).all()
+    with pytest.raises(sw.KeyConflict):
+        program(2 * VECTORS)
+    with cluster.session("once", run="night") as session:
+        table().insert(session, KEYS, 2 * VECTORS, key="again")
+        assert (look(session, table(), KEYS) == 2 * VECTORS).all()
+
+
 def test_top_k_gives_the_best_keys_before_and_after_a_growth(session):
     queries, items = RANDOM.normal(size=(30, 4)).astype("float32"), table(init=9)
     for vectors in (VECTORS, -VECTORS):

@@ -137,6 +137,31 @@ def test_a_variable_that_is_named_after_it_is_exported_with_its_unwritten_rows(t
             np.testing.assert_allclose(weights[name][some], session.read(name, some), rtol=0.01)
 
 
+def test_a_warm_start_that_would_repeat_its_rows_is_refused_before_it_writes_any():
+    with local() as cluster, cluster.session("first") as first, cluster.session("second") as second:
+        Model(first, 2**20).train(0, 2)
+        first.save()
+        with pytest.raises(sw.PlacementError):
+            Model(second, 2**27, init=sw.init.from_checkpoint("first", rest=0.5))
+        assert not [it for it in Path(cluster.store).rglob("*") if it.is_file() and "second/parts" in str(it)]
+
+
+def test_a_step_that_outgrows_its_tasks_gives_its_rows_back():
+    with sw.local(2, 1, parameter_memory="32MiB") as cluster, cluster.session() as session:
+        items = sw.nn.KeyedEmbedding(g := sw.Graph(), "items", 2**31, 64, shards=2)
+        sw.optim.Adagrad(0.1).minimize(items(g.input("keys", (None,), "int64")).sum())
+
+        def insert(first, count):
+            items.insert(session, np.arange(first, first + count), np.ones((count, 64), "float32"))
+
+        for first in range(0, 70_000, 10_000):
+            insert(first, 10_000)
+        with pytest.raises(sw.StepFailed, match="outgrown"):
+            insert(10**6, 30_000)
+        insert(10**7, 5000)
+        assert items.counts(session).admitted == 75_000
+
+
 def test_it_is_a_warm_start_and_outlasts_its_cluster(tmp_path):
     losses = serial(40)
     with local(data=tmp_path) as cluster, cluster.session("first") as session:

@@ -132,6 +132,9 @@ def test_pretrained_vectors_are_refused_until_they_are_inserted(freeze):
     scores = model(graph.constant(np.arange(1000)))
     with pytest.raises(sw.GraphError, match=r"begins with no keys.*insert"):
         session.compile(scores)
+    assert model.keyed["0.weight"].counts(session).admitted == 0
+    with pytest.raises(sw.GraphError, match=r"begins with no keys.*insert"):
+        session.compile(scores)
     model.keyed["0.weight"].insert(session, np.arange(1000), module[0].weight.detach())
     expected = module(torch.arange(1000)).detach()
     np.testing.assert_allclose(session.compile(scores).run().value, expected, atol=1e-5)
@@ -144,3 +147,22 @@ def test_drawn_values_are_not_taken_for_trained_ones(init, shape):
     init(module[0].weight)
     model = sw.torch.load(module, torch.arange(2), graph, keyed={"0.weight": sw.Keyed()})
     assert not sw.serial().compile(model(graph.constant(KEYS))).run().value.any()
+
+
+@pytest.mark.parametrize("kind", [nn.Embedding, nn.EmbeddingBag])
+def test_a_table_with_billions_of_rows_is_served_from_its_export(tmp_path, kind):
+    def module():
+        return nn.Sequential(kind(100, 8, padding_idx=3))
+
+    keys, asked = np.arange(4, 104) * 10**15, torch.tensor([[4 * 10**15, 3], [5, 103 * 10**15], [-1, 2**62]])
+    with sw.local(2, 1) as cluster, cluster.session("prod") as session:
+        g, keyed = sw.Graph(), {"0.weight": sw.Keyed(capacity=2**31)}
+        model = sw.torch.load(module(), torch.ones(3, 2, dtype=torch.int64), g, keyed=keyed)
+        model.keyed["0.weight"].insert(session, keys, np.random.default_rng(0).normal(size=(100, 8)))
+        expected = session.compile(model(g.constant(asked.numpy()))).run().value
+        sw.serving.export(cluster.store, "prod", tmp_path, session.save(), weights_only=True)
+        for whole in (model.state_dict, lambda it: model.save_weights(it, tmp_path / "whole.safetensors")):
+            with pytest.raises(sw.GraphError, match=r"sw\.serving\.export"):
+                whole(session)
+    served = sw.torch.load_weights(module(), sw.serving.load(tmp_path))
+    assert expected.any() and np.allclose(served(asked), expected)

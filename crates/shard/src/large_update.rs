@@ -126,7 +126,7 @@ impl Shard {
                 let mut room = Tensor::scratch(DType::Bool, &[length])?;
                 self.value.copy(&Wanted::Ascending(&rows), room.bytes_mut())?;
                 shelf.insert(rows.iter().copied().zip(room.bytes().chunks_exact(width)))?;
-                self.mark(&Overwritten::Rows { rows, bytes: Bytes { room, length } });
+                self.mark(&Overwritten::Rows { rows, bytes: Bytes { room, length }, stored: None });
             }
             self.value
                 .put(given.into_iter().map(|(row, at)| (row, &update.x.bytes()[at * width..][..width])));

@@ -15,6 +15,8 @@ pub(super) enum Overwritten {
     Rows {
         rows: Vec<usize>,
         bytes: Bytes,
+        /// How many rows an elastic shard in memory stored before it, so that an undo can free the rest.
+        stored: Option<usize>,
     },
     /// The update has changed no row that the shelf lacks. Those before `undone` have been put back.
     Shelved {
@@ -87,7 +89,7 @@ impl Overwritten {
     /// The work of undoing or folding it, in bytes to be moved. Each row also costs a miss in the cache.
     pub(super) fn cost(&self) -> usize {
         const MISS_BYTES: usize = 32;
-        if let Self::Rows { rows, bytes } = self { bytes.len() + rows.len() * MISS_BYTES } else { 0 }
+        if let Self::Rows { rows, bytes, .. } = self { bytes.len() + rows.len() * MISS_BYTES } else { 0 }
     }
 
     /// Undoes it in `out`, which holds only the `wanted` rows.
@@ -95,7 +97,7 @@ impl Overwritten {
         match self {
             Self::Whole(old) => wanted.copy(old, out),
             Self::Shelved { shelf, .. } => shelf.put_back_in(wanted, out),
-            Self::Rows { rows, bytes } => {
+            Self::Rows { rows, bytes, .. } => {
                 let span = wanted.span();
                 // One comparison, which nearly always fails, in place of two that are hard to predict.
                 let is_near = |row: usize| row.wrapping_sub(span.start) < span.len();

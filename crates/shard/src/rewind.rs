@@ -25,7 +25,7 @@ pub(super) fn rewind_rows<'a>(
                 older.retain(|&row, _| !shelf.has(row));
                 shelf.put_back_in(&Wanted::Ascending(rows), out);
             }
-            Overwritten::Rows { rows: written, bytes } => {
+            Overwritten::Rows { rows: written, bytes, .. } => {
                 // The map must not grow with the writes, which may be far larger than the read.
                 let wanted = wanted.get_or_insert_with(|| FxHashSet::from_iter(rows.iter().copied()));
                 let shared = written.iter().enumerate().rev().filter(|(_, row)| wanted.contains(*row));

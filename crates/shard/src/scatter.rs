@@ -14,8 +14,9 @@ impl Shard {
         let (dtype, width, rows) = (self.value.dtype(), self.value.row_bytes(), self.local_rows(ids)?);
         if self.value.tensor().is_none() {
             let (mut room, length) = (self.spare_room.take(rows.len() * width)?, rows.len() * width);
+            let stored = (self.value.is_elastic() && !self.value.is_on_disk()).then(|| self.value.stored());
             self.value.write_layer(&rows, given, add, &mut room.bytes_mut()[..length])?;
-            return Ok(Overwritten::Rows { rows, bytes: Bytes { room, length } });
+            return Ok(Overwritten::Rows { rows, bytes: Bytes { room, length }, stored });
         }
         self.value.prepare_to_write()?;
         let held = self.value.bytes_mut().expect("it has no layer");
@@ -36,7 +37,7 @@ impl Shard {
             _ => with_addend!(dtype, T => pass.run::<T>(width, true)),
         }
         let (room, length) = old.finish();
-        Ok(Overwritten::Rows { rows, bytes: Bytes { room, length } })
+        Ok(Overwritten::Rows { rows, bytes: Bytes { room, length }, stored: None })
     }
 }
 

@@ -274,10 +274,10 @@ impl Snapshot {
             _ if self.is_whole() => {}
             Overwritten::Whole(old) => self.whole = Some(old.clone()),
             Overwritten::Shelved { shelf, .. } => self.shelves.push(shelf.clone()),
-            Overwritten::Rows { rows, bytes } if 1 << self.layout.block_bits > BLOCK_ROWS => {
+            Overwritten::Rows { rows, bytes, .. } if 1 << self.layout.block_bits > BLOCK_ROWS => {
                 self.keep_far_rows(rows, bytes)
             }
-            Overwritten::Rows { rows, bytes } => self.keep_rows(rows, bytes),
+            Overwritten::Rows { rows, bytes, .. } => self.keep_rows(rows, bytes),
         }
     }
 

@@ -356,11 +356,14 @@ impl Value {
         match overwritten {
             Overwritten::Shelved { shelf, undone } => _ = self.unshelve(shelf, *undone, usize::MAX),
             Overwritten::Whole(old) => *self = old.clone().into(),
-            Overwritten::Rows { rows, bytes } => {
+            Overwritten::Rows { rows, bytes, stored } => {
                 let width = self.row_bytes();
                 self.put(
                     rows.iter().enumerate().rev().map(|(at, &row)| (row, &bytes[at * width..][..width])),
                 );
+                if let Some((overlay, stored)) = self.overlay_mut().zip(*stored) {
+                    overlay.free_since(stored, rows);
+                }
             }
         }
     }

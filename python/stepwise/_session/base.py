@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import itertools
 import operator
@@ -77,6 +78,8 @@ class Session(Backend):
         self._last_read: dict[str, VariableInfo] = {}
         self._notes = Notes()
         self._is_named = run is not None
+        self._insertions = collections.Counter[str]()
+        """How often each set of keys has been put in each table by key."""
         self._shares_run = False
         """Whether other sessions may have its run."""
         self.workspace = workspace

@@ -140,7 +140,9 @@ def _without_keys(
         )
     is_copy = index in sources if info is None else info.provenance is not None
     is_frozen = table._began_frozen and not table.weight.trainable
-    if is_copy or f"{table.name}/admitted" in held or not (is_frozen or table._has_trained_rows):
+    if is_copy or not (is_frozen or table._has_trained_rows):
+        return None
+    if (admitted := f"{table.name}/admitted") in held and session.read(admitted):
         return None
     looks_up = any(name == f"find_keys in '{index}'" for name, _ in built.native.operations())
     if not looks_up or any(it.name == table.name + INSERTED_KEYS for it in built.feeds):

@@ -27,6 +27,12 @@ _BLANKS += (aten.zeros_like, aten.ones_like, aten.full_like, aten.empty_like)
 @torch.library.custom_op("stepwise_serving::slots", mutates_args=())
 def _slots(held: torch.Tensor, keys: torch.Tensor) -> torch.Tensor:
     """The row of each key. It is an operation, so that `torch.compile` does not trace into NumPy."""
+    if held.ndim == 1:
+        known, wanted = held.cpu().numpy(), keys.cpu().numpy()
+        places = known.searchsorted(wanted)
+        return torch.tensor(
+            np.where(known.searchsorted(wanted, "right") > places, places, len(known)), device=keys.device
+        )
     slots = key_slots(held.cpu().numpy(), keys.cpu().numpy())
     return torch.tensor(np.where(slots < 0, held.numel(), slots), device=keys.device)
 
@@ -40,6 +46,7 @@ class KeyedWeight(torch.Tensor):
     rows: torch.Tensor
     """The table, and then a row of zeroes for absent keys and one for a bag's padding."""
     keys: torch.Tensor
+    """A bucket to a line. Or, for a table whose export lists its rows, a vector that ascends."""
 
     __torch_function__ = torch._C._disabled_torch_function_impl
 

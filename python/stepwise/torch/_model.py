@@ -274,6 +274,12 @@ class Model:
                 f"its state_dict has a copy of the parameters {unsaved}, or lacks them, so their training "
                 "would be lost: read model.variables instead",
             )
+        if vast := [name for name, table in self.keyed.items() if table.name in table.graph._elastic_rows]:
+            raise graph_error(
+                "PyTorch module",
+                f"its state_dict would have every row of {vast[0]!r}, of which few have keys. Use "
+                "sw.serving.export, and then sw.torch.load_weights(module, sw.serving.load(folder))",
+            )
         saved = {key: self.variables[name] for name, weight in weights.items() for key in weight.saved_as}
         # No module has these, so one that would take raw keys for row numbers refuses to load the table.
         saved |= {f"{name}/keys": table.keys for name, table in self.keyed.items()}

@@ -7,9 +7,10 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 import numpy as np
 
-from stepwise._graph.tables import KEYS, WAYS
+from stepwise._graph.tables import KEYS, WAYS, homes_of
 from stepwise._graph.upkeep import NO_KEY
 from stepwise.errors import InvalidRequest
+from stepwise.serving import ListedRows
 from stepwise.torch._keyed import paddings_of
 
 if TYPE_CHECKING:
@@ -62,7 +63,7 @@ def load_weights(module: M, weights: Mapping[str, Any], *, prefix: str = "") -> 
             problems.append(f"{name + KEYS!r} is missing")
         elif keys is not None and not places:
             problems.append(f"{name!r} is a table by key, and no embedding's weight in the module")
-        elif keys is not None and keys.shape != (len(value) / WAYS, WAYS):
+        elif keys is not None and keys.shape not in ((len(value) / WAYS, WAYS), (len(value),)):
             problems.append(f"{name + KEYS!r} is the index of another table")
         found.append((tensor, value, keys, places))
     if problems:
@@ -77,7 +78,11 @@ def load_weights(module: M, weights: Mapping[str, Any], *, prefix: str = "") -> 
                 continue
             if len(paddings := paddings_of(module, places)) == 1 and None not in paddings:
                 # The key may have a row from before it became the padding.
-                keys[keys == paddings.pop()] = NO_KEY
+                is_padding = keys == paddings.pop()
+                if keys.ndim == 1:
+                    keys, value = keys[~is_padding], value[~is_padding]
+                else:
+                    keys[is_padding] = NO_KEY
             rows = torch.cat([value, value.new_zeros(2, value.shape[1])]).to(tensor.device, tensor.dtype)
             table = torch.nn.Parameter(
                 KeyedWeight(rows, torch.from_numpy(keys), tensor.shape), requires_grad=False
@@ -95,7 +100,18 @@ def entries_for(names: Sequence[str], weights: Mapping[str, Any]) -> tuple[Any, 
     value = next((weights[it] for it in names if it in weights), None)
     # A name may have been another table's before it was tied, and its keys are then for those rows.
     keyed = (it for it in names if it + KEYS in weights and _are_same(weights.get(it, value), value))
-    return value, next((np.asarray(weights[it + KEYS]).copy() for it in keyed), None)
+    keys = next((weights[it + KEYS] for it in keyed), None)
+    if isinstance(keys, ListedRows):
+        return _rows_by_key(value, keys)
+    return value, None if keys is None else np.asarray(keys).copy()
+
+
+def _rows_by_key(table: Any, index: ListedRows) -> tuple[np.ndarray, np.ndarray]:
+    """The rows that have keys, of a table with no room for the others, and those keys in ascending order."""
+    homes = homes_of(index.rows, len(index)).reshape(index.rows.shape)
+    lines, ways = np.nonzero((index.rows != NO_KEY) & (homes == index.ids[:, None]))
+    order = np.argsort(keys := index.rows[lines, ways])
+    return table[(index.ids[lines] * WAYS + ways)[order]], keys[order]
 
 
 def _are_same(a: Any, b: Any) -> bool:

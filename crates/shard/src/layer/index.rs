@@ -149,6 +149,24 @@ impl Index {
         self.len += usize::from(page.replace(row as u16, entry) == 0);
     }
 
+    /// Takes out one row's entry, which it has.
+    pub fn unset(&mut self, row: usize) {
+        self.len -= 1;
+        match &mut self.pages[row / PAGE_ROWS - self.first_page] {
+            Page::Dense(all) => all[row % PAGE_ROWS] = 0,
+            Page::Sparse(table, count) => {
+                let mut at = find(table, row as u16);
+                (table[at], *count) = ((0, 0), *count - 1);
+                // A search for any of the entries that follow might stop at the gap.
+                loop {
+                    at = (at + 1) % table.len();
+                    let (later, entry @ 1..) = std::mem::take(&mut table[at]) else { break };
+                    table[find(table, later)] = (later, entry);
+                }
+            }
+        }
+    }
+
     #[cold]
     fn add_pages_to(&mut self, page: usize) {
         if self.pages.is_empty() {
@@ -218,7 +236,9 @@ mod tests {
             let (mut index, mut map) = (Index::default(), BTreeMap::new());
             for (entry, (start, count, stride, is_removal)) in (1..).zip(runs) {
                 let rows = start..start + count * stride;
-                if is_removal {
+                if is_removal && stride > 1 {
+                    rows.step_by(stride).filter(|row| map.remove(row).is_some()).for_each(|row| index.unset(row));
+                } else if is_removal {
                     let mut removed = Vec::new();
                     index.remove(rows.clone(), |entry| removed.push(entry));
                     prop_assert!(map.extract_if(rows, |_, _| true).map(|it| it.1).eq(removed));

@@ -161,14 +161,15 @@ impl Overlay {
     pub fn write(&mut self, rows: &[usize], given: &[u8], add: bool, old: &mut [u8]) -> Result<()> {
         // So many rows are still in the cache when they are changed.
         const TOGETHER_BYTES: usize = 16 << 10;
-        let (width, count) = (self.width, TOGETHER_BYTES.div_ceil(self.width));
+        let (width, count, used) = (self.width, TOGETHER_BYTES.div_ceil(self.width), self.used);
         for first in (0..rows.len()).step_by(count) {
             let some = &rows[first..rows.len().min(first + count)];
             let span = first * width..(first + some.len()) * width;
             let found = self.gather(some, &mut old[span.clone()]);
             let found = found.and_then(|(entries, new)| self.check_room(new).map(|()| entries));
             let entries = found.inspect_err(|_| {
-                self.put(rows[..first].iter().copied().zip(old[..span.start].chunks_exact(width)).rev())
+                self.put(rows[..first].iter().copied().zip(old[..span.start].chunks_exact(width)).rev());
+                self.free_since(used, &rows[..first]);
             })?;
             let values = old[span.clone()].chunks_exact(width).zip(given[span].chunks_exact(width));
             for ((&row, entry), (old, given)) in some.iter().zip(entries).zip(values) {
@@ -193,6 +194,19 @@ impl Overlay {
         for (row, value) in rows {
             let (slot, _) = self.slot_for(row);
             copy_row(self.slots.row_mut(slot), value);
+        }
+    }
+
+    /// Frees all but the first so many slots, if the others are for these `rows`, whose first writes have just been undone.
+    pub fn free_since(&mut self, used: usize, rows: &[usize]) {
+        let Slots::Growing(chunks) = &mut self.slots else { return };
+        let mut new = Vec::from_iter(rows.iter().copied().filter(|&row| self.index.get(row) as usize > used));
+        new.sort_unstable();
+        new.dedup();
+        if used + new.len() == self.used {
+            new.into_iter().for_each(|row| self.index.unset(row));
+            self.used = used;
+            chunks.resize(used);
         }
     }
 

@@ -324,7 +324,10 @@ fn an_elastic_shard_of_billions_of_rows_keeps_its_old_versions_and_marks_in_litt
     let error = write(&mut shard, 40, UpdateKind::ScatterAdd, &Vec::from_iter(0..99)).unwrap_err();
     assert!(error.to_string().contains("--disk"), "{error}");
     assert_eq!(shard.read_rows(version(39), &ids(&Vec::from_iter(0..99))), before);
+    assert_eq!(shard.value().stored(), 70);
     write(&mut shard, 40, UpdateKind::ScatterAdd, &rows(0)).unwrap();
+    write(&mut shard, 41, UpdateKind::ScatterAdd, &[1, 0, 2, 1]).unwrap();
+    assert!(shard.value().stored() == 72 && shard.rewind(version(40)) && shard.value().stored() == 70);
 }
 
 #[test]

@@ -118,7 +118,11 @@ impl FirstValues {
                 sources::await_source(cx, &variable)?;
                 let mut declaration =
                     self.resolve(cx, compiled.fingerprint, variable, users).map_err(Wait::Hopeless)?;
-                declaration.variable.occupancy = occupancy::first_occupancy(cx, &declaration);
+                declaration.variable.occupancy = occupancy::first_occupancy(
+                    cx,
+                    &declaration,
+                    compiled.step.graph.variables()[index].is_elastic,
+                );
                 Ok(declaration)
             }
         }

@@ -28,11 +28,19 @@ pub(super) fn is_elastic(cx: &Context, variable: &Variable) -> bool {
         }
 }
 
-/// What a new variable will store, if it grows: as much as its parts, or as those of its source until it has been copied.
+/// What a new variable will store, if it grows: as much as its parts, or as those of its source until it has been copied. One that
+/// `was_to_be_elastic`, and cannot be, stores every row, though the step that is being planned still says otherwise.
 pub(super) fn first_occupancy(
     cx: &Context,
     Declaration { variable, first_value, .. }: &Declaration,
+    was_to_be_elastic: bool,
 ) -> Occupancy {
+    if was_to_be_elastic && !variable.grows() {
+        let sharding = variable.sharding();
+        return (0..sharding.shards)
+            .map(|shard| (sharding.range(shard), variable.shard_bytes(shard)))
+            .collect();
+    }
     let of_part = |part: &Part| (part.span.clone(), part.bytes);
     if let Some(parts) = first_value.as_ref().filter(|_| variable.grows()) {
         return parts.iter().map(of_part).collect();
