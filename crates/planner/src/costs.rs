@@ -51,7 +51,7 @@ pub struct Costs {
     pub network_bytes_per_second: f64,
     /// The same, if its own processor time were the only limit.
     pub socket_bytes_per_second: f64,
-    /// Owners that would hear from more machines than this are given a further level of relays.
+    /// Owners that would hear from more replicas' or holders' machines than this are given a further level of relays.
     pub most_peers_of_owners: usize,
     /// How many steps a client keeps in flight.
     pub steps_in_flight: u32,

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use stepwise_graph::{NodeId, Part, Pure};
-use stepwise_program::{Action, MachineId, Place};
+use stepwise_program::{Action, Hub, MachineId, Place};
 
 use crate::MemoryLimit;
 
@@ -149,6 +151,7 @@ pub(crate) struct Net {
     pub bypasses: FxHashSet<NodeId>,
     /// How many steps can be on the chain at once.
     pub overlap: u32,
+    pub hubs: BTreeSet<Hub>,
     /// About the memory that it and the plan which is made of it will take.
     planned_bytes: u64,
     limit: MemoryLimit,
@@ -162,6 +165,7 @@ impl Net {
             large_nodes: FxHashSet::default(),
             bypasses: FxHashSet::default(),
             overlap: 1,
+            hubs: BTreeSet::new(),
             planned_bytes: 0,
             limit,
         }

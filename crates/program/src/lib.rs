@@ -17,7 +17,7 @@ pub use deadline::{Admission, Deadline, Departure};
 pub use place::{MachineId, Place, TaskId, TaskSpec};
 pub use placer::{Cover, Exchange, ExchangeForm, OwnersOn, Placer};
 pub use plan::{Homes, MachinePlan, Repeats, Standbys};
-pub use precedent::{Choices, Precedent};
+pub use precedent::{Choices, Hub, Precedent};
 pub use program::{
     Action, BagPart, BagSums, Bags, EdgeId, Instruction, LEAST_REACH, MOST_REACH, OwnerRouting, Pooling,
     Program, Register, Routing, ShardRef, Slot, UploadRead,

@@ -1,9 +1,11 @@
 //! What a search for a plan decided, so that the plan can be repaired after a fault without another search.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use stepwise_graph::NodeId;
 
-use crate::{Backup, Cover, ExchangeForm, Homes, OwnersOn, TaskId};
+use crate::{Backup, Cover, ExchangeForm, Homes, MachineId, OwnersOn, TaskId};
 
 /// The decisions behind a plan. It is far smaller than the plan, and only advice: any precedent gives a correct plan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +23,20 @@ pub struct Precedent {
     /// The host that repeated each part.
     #[serde(default)]
     pub backups: Vec<Backup>,
+    /// Its relays and owners.
+    #[serde(default)]
+    pub hubs: BTreeSet<Hub>,
+}
+
+/// A machine at which parts of an exchange meet. Moving one takes a link to each of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Hub {
+    /// Where it is.
+    pub machine: MachineId,
+    /// How many ends the exchange has, which tells it from the plan's others.
+    pub ends: u32,
+    /// Whether it is one of those, or else a relay.
+    pub is_end: bool,
 }
 
 /// The choices, other than placement, that are made by comparing forecasts.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use stepwise_graph::GraphError;
-use stepwise_program::{Choices, Cover, OwnersOn};
+use stepwise_program::{Backup, Choices, Cover, OwnersOn};
 
 use super::{Draft, Drafter, Placed};
 use crate::cover;
@@ -12,6 +12,11 @@ use crate::cover;
 const FEWEST_MACHINES: usize = 4;
 
 impl Drafter<'_> {
+    /// Those of the plan that is being repaired.
+    pub(super) fn kept_backups(&self) -> &[Backup] {
+        self.repaired.map_or(&[], |precedent| &precedent.backups)
+    }
+
     /// The draft has none yet, whatever its choices say.
     pub(super) fn add_backups(&self, placed: &Placed, mut draft: Draft) -> Result<Draft, GraphError> {
         let (asked, placement) = (self.request.placer.exchange(), &placed.placement);
@@ -39,8 +44,7 @@ impl Drafter<'_> {
             cover::find_parts(&draft.net, placement.root, is_asked_for),
             (self.flow, self.cluster, placement),
         );
-        let (peers, kept) =
-            (cover::Peers::of(&draft.messages), self.repaired.map_or(&[][..], |it| &it.backups));
+        let (peers, kept) = (cover::Peers::of(&draft.messages), self.kept_backups());
         let backups = cover::choose_hosts(
             (cover, most_machines),
             (&parts, &peers, kept),

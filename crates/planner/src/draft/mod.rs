@@ -124,12 +124,19 @@ impl<'a> Drafter<'a> {
                 let with_posts = self.with_posts(&placed, &draft)?;
                 let Draft { net, messages, order, backups, .. } = with_posts.as_ref().unwrap_or(&draft);
                 let hosts = (placed.placement.root, &backups[..]);
-                Ok(partition::machine_plans((net, messages, order), hosts, self.links, self.threads))
+                Ok::<_, GraphError>(partition::machine_plans(
+                    (net, messages, order),
+                    hosts,
+                    self.links,
+                    self.threads,
+                ))
             },
         );
         let (Placed { placement, standbys, ownable }, machines) = (placed, machines?);
         let operations = net.work.iter().filter(|work| work.is_operation()).count() as u64;
         let report = explain::Report { flow, cluster: self.cluster, placement: &placement };
+        let seated = &machines[&placement.root].repeats.backups;
+        let precedent = placement.precedent(*choices, (seated, &net.hubs), forecast.seconds).into();
         let plan = Plan {
             root: placement.root,
             machines,
@@ -138,7 +145,7 @@ impl<'a> Drafter<'a> {
             description: report.describe_plan(placer, operations, model.places())
                 + &ownable.describe(flow, *choices)
                 + &cover::describe(backups),
-            precedent: placement.precedent(*choices, backups, forecast.seconds).into(),
+            precedent,
             forecast,
             model: model.into(),
             searched_tasks: (!costs.is_hasty)

@@ -27,7 +27,8 @@ impl Drafter<'_> {
         let mut net = self.lower(placed, (choices, holders), &homes.map(|(machine, _)| machine).collect())?;
         let (parts, mut backups) = (find_parts(&net, root), draft.backups.clone());
         backups.retain(|it| parts.0.get(&it.part).is_some_and(|part| !part.is_bound && !part.owns));
-        backups.extend(cover::choose_spares(choices.cover, &parts, self.cluster, self.request.costs));
+        let setting = (&parts, &cover::Peers::of(&draft.messages), self.kept_backups());
+        backups.extend(cover::choose_spares(choices.cover, setting, self.cluster, self.request.costs));
         cover::tie_loose_ends(&mut net, &backups, root);
         Ok(Some(Draft { backups, ..self.arrange(placed, (choices, holders), net)? }))
     }

@@ -1,14 +1,12 @@
 //! Chooses the settings of a step's exchange, and how many machines its replicas use, by the forecasts of drafts.
 
-use std::collections::BTreeSet;
-
 use stepwise_graph::GraphError;
 use stepwise_program::{Choices, Cover, Exchange, ExchangeForm, OwnersOn, Placer};
 
 use super::{Draft, Drafter, Placed};
 use crate::costs::BULKY_SECONDS;
 use crate::lower::{Breadth, Ownable};
-use crate::place::{Placement, usual_idle_owners};
+use crate::place::Placement;
 use crate::rng::Rng;
 use crate::{Costs, Forecast, Model, Precedent};
 
@@ -23,7 +21,7 @@ const WORTH_NESTING: f64 = 0.65;
 const WORTH_MORE_MACHINES: f64 = 0.95;
 /// Owners get machines of their own unless a step should then take over this many times as long. A forecast goes by the last few
 /// seconds' stalls, and that design loses less to the next ones.
-const WORTH_OWNERS_APART: f64 = 1.15;
+const WORTH_OWNERS_APART: f64 = 1.05;
 /// They do only if there are then this many.
 const FEWEST_OWNERS_APART: usize = 8;
 /// Tables' rows have owners at first only if they are this share of all that owners could take. Those need later steps' ids, and so
@@ -37,6 +35,23 @@ const FRAME_PENALTY: f64 = 3.6;
 /// The search goes at most this far from the usual number of owners, since each step takes as long as a draft.
 const MOST_THINNING: i8 = 2;
 
+/// A draft of a step with so many operations and edges takes about a third of a second.
+const VAST_SIZE: u64 = 300_000;
+/// Owners of rows need so many steps in flight.
+const STEPS_FOR_OWNERS: u32 = 8;
+
+/// How much there is to compare. Each draft puts the first step off.
+#[derive(Clone, Copy, PartialEq)]
+enum Scale {
+    /// Every form is drafted.
+    Modest,
+    /// Only a striped exchange with relays is, which has the fewest frames and hops on hundreds of machines.
+    Vast,
+    /// Only the exchange with the fewest hops to owners of rows is, unless that lacks memory. Among hundreds of machines some holder is
+    /// always late, and a striped exchange took 1.5 to 2 times as long: see `journal/hundreds-of-machines.md`.
+    VastWithOwners,
+}
+
 /// What a draft should cost.
 type Judgement = (Model, Forecast);
 
@@ -49,28 +64,31 @@ impl Drafter<'_> {
     ) -> Result<(Placed, Draft, Option<Judgement>), GraphError> {
         let even = precedent.is_none().then(|| placed.placement.clone());
         let (widths, is_searched) = match self.given(&placed, precedent) {
-            Ok(choices) => (vec![(choices, placed)], false),
+            Ok(choices) => (vec![(choices, placed, Scale::Modest)], false),
             Err(asked) => (self.candidates(placed, asked), asked.form.is_none() && asked.owners.is_none()),
         };
-        let mut best = None;
+        let (mut best, mut is_settled) = (None, false);
         let is_open = widths.len() > 1 || widths[0].0.len() > 1;
-        for (choices, placed) in widths {
+        for (choices, placed, scale) in widths {
             if !is_open {
                 return self.draft(&placed, choices[0]).map(|draft| (placed, draft, None));
             }
-            let wider = self.best(&placed, &choices);
-            if let (Some(Ok((_, _, Some((_, known))))), Ok((_, (_, forecast)))) = (&best, &wider)
-                && !is_worth_more_machines(forecast, known)
+            let wider = self.best(&placed, &choices, scale);
+            if let (Some(Ok((_, narrow, Some((_, known))))), Ok((wide, (_, forecast)))) = (&best, &wider)
+                && !self.is_worth_more_machines((&placed, wide, forecast), (narrow, known))
             {
                 break;
             }
+            is_settled = scale == Scale::VastWithOwners;
             best = Some(wider.map(|(draft, judgement)| (placed, draft, Some(judgement))));
         }
         match best.expect("there is a placement")? {
-            (placed, draft, Some(judgement)) if is_searched && !self.request.costs.is_hasty => {
+            (placed, draft, Some(judgement))
+                if is_searched && !self.request.costs.is_hasty && !is_settled =>
+            {
                 let (draft, judgement) = self.refine(&placed, (draft, judgement));
                 let apart =
-                    even.and_then(|even| self.with_owners_apart(even, &placed, (&draft, &judgement.1)));
+                    even.and_then(|even| self.with_owners_apart(&even, &placed, (&draft, &judgement.1)));
                 let (placed, (draft, judgement)) = apart.unwrap_or((placed, (draft, judgement)));
                 Ok((placed, draft, Some(judgement)))
             }
@@ -78,44 +96,85 @@ impl Drafter<'_> {
         }
     }
 
-    /// In place of a flat exchange that leaves machines out for their stalls, one in which the steadiest only own, and every replica has a backup.
+    fn is_vast(&self) -> bool {
+        self.request.step.expanded_size() >= VAST_SIZE
+    }
+
+    fn scale(&self, Placed { ownable, .. }: &Placed) -> Scale {
+        let costs = self.request.costs;
+        let is_vast = self.is_vast() || ownable.breadths().any(Breadth::needs_relays);
+        let suits_owners = costs.shared_cores.is_none()
+            && costs.runs_in_succession
+            && costs.steps_in_flight >= STEPS_FOR_OWNERS
+            && ownable.forms().contains(&ExchangeForm::Nested)
+            && ownable.share_of_rows(self.flow) >= LEAST_SHARE_OF_ROWS;
+        let suits_stripes = ownable.forms().contains(&ExchangeForm::Striped)
+            && ownable.breadths().all(Breadth::suits_stripes);
+        match () {
+            _ if is_vast && suits_owners => Scale::VastWithOwners,
+            _ if suits_stripes => Scale::Vast,
+            _ => Scale::Modest,
+        }
+    }
+
+    /// The hops that nesting adds count only against the time that the replicas do not take themselves.
+    fn is_worth_more_machines(
+        &self,
+        (placed, wide, forecast): (&Placed, &Draft, &Forecast),
+        (narrow, known): (&Draft, &Forecast),
+    ) -> bool {
+        let adds_hops =
+            (narrow.choices.form, wide.choices.form) == (ExchangeForm::Flat, ExchangeForm::Nested);
+        let waits = (avoidable(forecast) - placed.placement.work(self.flow)).max(0.0);
+        let for_hops = if adds_hops { waits / WORTH_NESTING - waits } else { 0.0 };
+        avoidable(forecast) + for_hops <= WORTH_MORE_MACHINES * avoidable(known)
+    }
+
+    /// In place of a flat exchange that leaves machines out, one in which the steadiest only own.
     fn with_owners_apart(
         &self,
-        even: Placement,
+        even: &Placement,
         packed: &Placed,
         (draft, forecast): (&Draft, &Forecast),
     ) -> Option<(Placed, (Draft, Judgement))> {
-        let (flow, cluster, costs) = (self.flow, self.cluster, self.request.costs);
-        let [all, left_out] = [&even, &packed.placement].map(|it| it.idle_machines(cluster, costs).len());
-        let owners = usual_idle_owners(cluster);
-        let is_offered = self.request.placer.exchange() == Some(Exchange::default())
-            && draft.choices.form == ExchangeForm::Flat
-            && left_out > all
-            && owners >= FEWEST_OWNERS_APART
-            && costs.measures.iter().any(|it| it.lateness > 0.0);
-        let (owners, owners_on, cover) = (Some(owners as u32), OwnersOn::Idle, Cover::Backups);
-        let choices = is_offered.then_some(Choices { owners, owners_on, cover, ..draft.choices })?;
-        let placement = even.within(None, choices, None, flow, cluster);
-        let placed =
-            Placed { ownable: Ownable::find(flow, &placement), placement, standbys: packed.standbys.clone() };
+        let machines = packed.placement.machines().len();
+        let machines = if machines < 2 * FEWEST_OWNERS_APART { 2 * machines } else { machines };
+        let (placement, choices) = self.set_owners_apart(even, machines, draft.choices)?;
+        let (ownable, standbys) = (Ownable::find(self.flow, &placement), packed.standbys.clone());
+        let placed = Placed { ownable, placement, standbys };
         let (draft, judgement) = self.judge(&placed, choices).ok()?;
         let is_worth_it = avoidable(&judgement.1) <= WORTH_OWNERS_APART * avoidable(forecast);
         (is_worth_it && !draft.backups.is_empty()).then_some((placed, (draft, judgement)))
+    }
+
+    /// Replicas on so many machines, and a flat exchange's owners on half as many others. `None` if there are too few, or none stalls.
+    fn set_owners_apart(
+        &self,
+        even: &Placement,
+        machines: usize,
+        flat: Choices,
+    ) -> Option<(Placement, Choices)> {
+        let (flow, cluster, costs) = (self.flow, self.cluster, self.request.costs);
+        let owners = machines / 2;
+        let is_offered = self.request.placer.exchange() == Some(Exchange::default())
+            && flat.form == ExchangeForm::Flat
+            && owners >= FEWEST_OWNERS_APART
+            && costs.measures.iter().any(|it| it.lateness > 0.0);
+        let choices =
+            Choices { owners: Some(owners as u32), owners_on: OwnersOn::Idle, cover: Cover::Backups, ..flat };
+        let placement =
+            is_offered.then(|| even.clone().within(Some(machines as u32), choices, None, flow, cluster))?;
+        let are_enough = 4 * placement.machines().len() > 3 * machines;
+        (are_enough && placement.idle_machines(cluster, costs).len() >= owners)
+            .then_some((placement, choices))
     }
 
     /// Tries fewer owners and more, for as long as that gains. Relays for their rows are not tried, though they save frames: forecasts
     /// are too kind to a further hop.
     fn refine(&self, placed: &Placed, mut best: (Draft, Judgement)) -> (Draft, Judgement) {
         let framing = |draft: &Draft| draft.frames_a_machine() * self.request.costs.link_frame_seconds;
-        // An owner's own replicas have no backup, and are then most often the last. The measures of such steady machines do not show that.
-        let machines = placed.placement.distinct_spreads().flatten().map(|task| task.machine);
-        let machines = BTreeSet::from_iter(machines).len() as f64;
-        let has_backups = !best.0.backups.is_empty();
-        let score = |(draft, (_, forecast)): &(Draft, Judgement)| {
-            let exposure =
-                if has_backups { (1.0 - draft.backups.len() as f64 / machines).max(0.0) } else { 0.0 };
-            (forecast.seconds + FRAME_PENALTY * framing(draft)) * (1.0 + exposure)
-        };
+        let score =
+            |(draft, (_, forecast)): &(Draft, Judgement)| forecast.seconds + FRAME_PENALTY * framing(draft);
         let has_a_choice = matches!(best.0.choices.form, ExchangeForm::Flat | ExchangeForm::Nested)
             && framing(&best.0) > LEAST_SHARE_OF_FRAMES * best.1.1.seconds;
         let mut untried = if has_a_choice { vec![1, -1] } else { Vec::new() };
@@ -158,31 +217,42 @@ impl Drafter<'_> {
     }
 
     /// The placement on ever more machines, each with the exchanges that are worth drafting.
-    fn candidates(&self, placed: Placed, asked: Exchange) -> Vec<(Vec<Choices>, Placed)> {
+    fn candidates(&self, placed: Placed, asked: Exchange) -> Vec<(Vec<Choices>, Placed, Scale)> {
         let (flow, cluster, owners) = (self.flow, self.cluster, asked.owners);
         let (cover, owners_on) = (asked.cover.unwrap_or_default(), asked.owners_on.unwrap_or_default());
         let as_asked = |choices| Choices { owners, owners_on, cover, ..choices };
-        let is_vast = placed.ownable.forms().contains(&ExchangeForm::Striped)
-            && placed.ownable.breadths().all(Breadth::suits_stripes);
+        let of_all_widths = self.is_vast().then(|| self.scale(&placed));
         let widest =
             placed.placement.within(asked.machines, as_asked(ExchangeForm::Flat.into()), None, flow, cluster);
-        let pack =
-            |wider: &Placement| asked.machines.is_none().then(|| wider.packed(flow, cluster)).flatten();
-        let with_choices = |placement: Placement| {
-            let (ownable, standbys) = (Ownable::find(flow, &placement), placed.standbys.clone());
-            let placed = Placed { ownable, placement, standbys };
-            let forms = self.forms(&placed, asked.form, is_vast).into_iter();
-            (forms.map(as_asked).collect(), placed)
+        let place = |placement| Placed {
+            ownable: Ownable::find(flow, &placement),
+            placement,
+            standbys: placed.standbys.clone(),
         };
-        Vec::from_iter(std::iter::successors(Some(widest), pack))
-            .into_iter()
-            .rev()
-            .map(with_choices)
-            .collect()
+        let with_choices = |placement: Placement| {
+            let placed = place(placement);
+            let scale = of_all_widths.unwrap_or_else(|| self.scale(&placed));
+            let mut choices =
+                Vec::from_iter(self.forms(&placed, asked.form, scale).into_iter().map(as_asked));
+            let usual = choices.last_mut().filter(|_| scale == Scale::VastWithOwners);
+            let machines = placed.placement.machines().len();
+            if let Some(usual) = usual
+                && let Some((placement, apart)) = self.set_owners_apart(&widest, machines, *usual)
+            {
+                *usual = apart;
+                return (choices, place(placement), scale);
+            }
+            (choices, placed, scale)
+        };
+        let all = match asked.machines {
+            None => widest.clone().and_narrower(flow, cluster),
+            Some(_) => vec![widest.clone()],
+        };
+        all.into_iter().rev().map(with_choices).collect()
     }
 
     /// The forms that are worth drafting, or else the nearest to the one that is asked for.
-    fn forms(&self, placed: &Placed, asked: Option<ExchangeForm>, is_vast: bool) -> Vec<Choices> {
+    fn forms(&self, placed: &Placed, asked: Option<ExchangeForm>, scale: Scale) -> Vec<Choices> {
         let possible = placed.ownable.forms();
         if let Some(form) = asked {
             let nearest = match form {
@@ -192,31 +262,28 @@ impl Drafter<'_> {
             };
             return self.with_relays_or_not(placed, [nearest]);
         }
-        let is_vast = is_vast && possible.contains(&ExchangeForm::Striped);
-        let forms = possible.into_iter().filter(|&form| self.is_offered(placed, form, is_vast));
-        let mut choices = match is_vast {
-            true => forms.map(|form| Choices { prefers_relays: true, ..form.into() }).collect(),
-            false => self.with_relays_or_not(placed, forms),
+        let first_of = |forms: [ExchangeForm; 2]| forms.into_iter().find(|form| possible.contains(form));
+        let striped = first_of([ExchangeForm::Striped, ExchangeForm::Direct]);
+        let striped = striped.map(|form| Choices { prefers_relays: true, ..form.into() });
+        let mut choices = match scale {
+            Scale::Modest => {
+                let forms = possible.iter().copied().filter(|&form| self.is_offered(placed, form));
+                self.with_relays_or_not(placed, forms)
+            }
+            Scale::Vast => Vec::from_iter(striped),
+            Scale::VastWithOwners => {
+                let owned = first_of([ExchangeForm::Flat, ExchangeForm::Nested]);
+                striped.into_iter().chain(owned.map(Choices::from)).collect()
+            }
         };
         let leaves_rows = placed.ownable.share_of_rows(self.flow) < LEAST_SHARE_OF_ROWS;
         choices.iter_mut().for_each(|choices| choices.leaves_rows = leaves_rows);
         choices
     }
 
-    fn is_offered(&self, Placed { ownable, .. }: &Placed, form: ExchangeForm, is_vast: bool) -> bool {
+    fn is_offered(&self, Placed { ownable, .. }: &Placed, form: ExchangeForm) -> bool {
         let costs = self.request.costs;
-        // Owners add work to take bytes off the links, and machines that share one host's cores have no links.
-        let has_links = costs.shared_cores.is_none();
         match form {
-            // On hundreds of machines this has the fewest frames and hops, and each draft puts the first step off.
-            ExchangeForm::Striped if is_vast => true,
-            // Owners of rows may do better there, but take several times the frames. So they are tried once there is a pace to beat.
-            _ if is_vast => {
-                form == ExchangeForm::Nested
-                    && has_links
-                    && ownable.share_of_rows(self.flow) >= LEAST_SHARE_OF_ROWS
-                    && !costs.timings.is_empty()
-            }
             ExchangeForm::Direct => true,
             // Stripes put more bytes on the links that are the busiest already, unless relays have summed them first. Those are worth
             // their hops if steps overlap.
@@ -224,7 +291,8 @@ impl Drafter<'_> {
                 let may_have_relays = self.flow.overlap > 1 || ownable.breadths().any(Breadth::needs_relays);
                 (!costs.has_slower_wire() || may_have_relays) && ownable.has_more_readers_than_holders()
             }
-            ExchangeForm::Flat | ExchangeForm::Nested => has_links,
+            // Owners add work to take bytes off the links, and machines that share one host's cores have no links.
+            ExchangeForm::Flat | ExchangeForm::Nested => costs.shared_cores.is_none(),
         }
     }
 
@@ -250,7 +318,12 @@ impl Drafter<'_> {
     }
 
     /// The first of the choices is the simplest, and any other that does not fit is passed over.
-    fn best(&self, placed: &Placed, choices: &[Choices]) -> Result<(Draft, Judgement), GraphError> {
+    fn best(
+        &self,
+        placed: &Placed,
+        choices: &[Choices],
+        scale: Scale,
+    ) -> Result<(Draft, Judgement), GraphError> {
         let is_bulky = |costs: &Costs| {
             let seconds = placed.ownable.bytes(self.flow, false) / costs.network_bytes_per_second;
             costs.runs_in_succession && seconds >= BULKY_SECONDS
@@ -258,6 +331,12 @@ impl Drafter<'_> {
         if let Some(&flat) =
             choices.iter().find(|it| it.form == ExchangeForm::Flat && is_bulky(self.request.costs))
             && let Ok(judged) = self.judge(placed, flat)
+        {
+            return Ok(judged);
+        }
+        if let (Scale::VastWithOwners, [_, .., usual]) = (scale, choices)
+            && let Ok(judged) = self.judge(placed, *usual)
+            && judged.0.fit.most_in_flight >= STEPS_FOR_OWNERS
         {
             return Ok(judged);
         }
@@ -277,10 +356,6 @@ impl Drafter<'_> {
         }
         Ok(best)
     }
-}
-
-fn is_worth_more_machines(wider: &Forecast, known: &Forecast) -> bool {
-    avoidable(wider) <= WORTH_MORE_MACHINES * avoidable(known)
 }
 
 /// A step's time without the holders' lateness, which is the same on any machines.

@@ -109,6 +109,7 @@ pub(crate) fn lower(
     }
     lowering.net.bypasses = flow.nodes().map(|(id, _)| id).filter(|&id| flow.has_bypass(id)).collect();
     lowering.net.overlap = flow.overlap;
+    lowering.net.hubs = lowering.trees.values().flat_map(|tree| tree.hubs()).collect();
     lowering.send_tables_apart();
     lowering.net
 }

@@ -3,6 +3,7 @@
 mod affinity;
 mod constraints;
 mod copies;
+mod incumbents;
 mod repair;
 mod replicas;
 mod room;
@@ -20,11 +21,12 @@ pub(crate) use constraints::Anchor;
 use constraints::Constraints;
 pub(crate) use copies::place_standbys;
 pub use copies::{MissingCopy, place_copies, standby_beside};
+pub(crate) use incumbents::Incumbents;
 pub(crate) use repair::{Replicas, repair};
 use room::Room;
 pub(crate) use room::repels_shards;
+pub(crate) use roster::shunned_holders;
 pub use roster::unsteady_holders;
-pub(crate) use roster::{shunned_holders, usual_idle_owners};
 pub use shards::place_shards;
 pub(crate) use shards::shard_bytes;
 use singles::Setting;
@@ -52,6 +54,7 @@ pub(crate) struct Placement {
     pub free_bytes: Vec<u64>,
     /// The machines that packed replicas leave to owners.
     pub set_aside: BTreeSet<MachineId>,
+    pub incumbents: Incumbents,
 }
 
 /// New shards avoid the `shunned` machines, and those that lag by `borne_lag` or more. If `is_cautious`, it allows memory for every tensor at once.
@@ -94,6 +97,7 @@ pub(crate) fn place(
             .map(|(it, &free)| it.spec.room_for_steps(free))
             .collect(),
         set_aside: BTreeSet::new(),
+        incumbents: Incumbents::default(),
     };
     let affinity = Some(&affinity).filter(|_| placer == Placer::Cost);
     let mut setting = Setting {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::NodeId;
 
-use stepwise_program::{Backup, Choices, Homes, TaskId};
+use stepwise_program::{Backup, Choices, Homes, Hub, TaskId};
 
 use super::constraints::Constraints;
 use super::roster::FOR_AN_INCUMBENT;
-use super::{Placement, Room, choose_root, replicas};
+use super::{Incumbents, Placement, Room, choose_root, replicas};
 use crate::flow::Flow;
 use crate::{Cluster, Precedent};
 
@@ -38,16 +38,19 @@ pub(crate) fn repair(
     room.avoid(flow.costs, 0.0);
     let mut constraints = Constraints::resolve(flow, cluster).ok()?;
     constraints.settle_variables(flow, &room, &homes).ok()?;
+    let weight = if replicas == Replicas::Stay { 0.0 } else { FOR_AN_INCUMBENT };
+    let (set_aside, incumbents) = (BTreeSet::new(), Incumbents { hubs: precedent.hubs.clone(), weight });
     let spreads = match replicas {
         Replicas::Stay => replicas::place(flow, &mut room, &mut constraints, Some(precedent)).ok()?,
         Replicas::Recast { machines } => {
-            let incumbents = BTreeSet::from_iter(precedent.spreads.iter().flat_map(|(_, spread)| spread));
-            let kept = Vec::from_iter(incumbents.into_iter().filter_map(|&task| room.position(task)));
+            let kept = BTreeSet::from_iter(precedent.spreads.iter().flat_map(|(_, spread)| spread));
+            let kept = Vec::from_iter(kept.into_iter().filter_map(|&task| room.position(task)));
             kept.into_iter().for_each(|task| room.unsteadiness[task] *= FOR_AN_INCUMBENT);
             let spreads = replicas::place(flow, &mut room, &mut constraints, None).ok()?;
             let (root, homes, tasks, free_bytes) =
                 (cluster.tasks[0].id.machine, Vec::new(), Vec::new(), Vec::new());
-            let even = Placement { root, homes, spreads, tasks, free_bytes, set_aside: BTreeSet::new() };
+            let (set_aside, incumbents) = (set_aside.clone(), incumbents.clone());
+            let even = Placement { root, homes, spreads, tasks, free_bytes, set_aside, incumbents };
             let widest = even.within(machines, precedent.choices, Some(precedent), flow, cluster);
             let chosen =
                 if machines.is_none() { widest.packed_like(precedent, flow, cluster) } else { widest };
@@ -72,7 +75,7 @@ pub(crate) fn repair(
         };
         tasks[id.index()] = Some(task);
     }
-    Some(Placement { root, homes, spreads, tasks, free_bytes: room.free_bytes, set_aside: BTreeSet::new() })
+    Some(Placement { root, homes, spreads, tasks, free_bytes: room.free_bytes, set_aside, incumbents })
 }
 
 /// For each task of a machine that has been left with no replica and no shard, the task that now has one of its replicas.
@@ -120,7 +123,12 @@ fn substitutes(
 
 impl Placement {
     /// What a later repair needs of a plan that has this placement, and should take these `seconds` a step.
-    pub fn precedent(&self, choices: Choices, backups: &[Backup], seconds: f64) -> Precedent {
+    pub fn precedent(
+        &self,
+        choices: Choices,
+        (backups, hubs): (&[Backup], &BTreeSet<Hub>),
+        seconds: f64,
+    ) -> Precedent {
         let mut spreads: Vec<(NodeId, &Arc<[TaskId]>)> = Vec::new();
         for (id, spread) in (0..).map(NodeId).zip(&self.spreads) {
             let is_new = |spread: &&_| !spreads.iter().any(|(_, other)| Arc::ptr_eq(spread, other));
@@ -132,6 +140,7 @@ impl Placement {
             tasks: self.tasks.clone(),
             choices,
             backups: backups.to_vec(),
+            hubs: hubs.clone(),
             seconds,
         }
     }

@@ -33,6 +33,7 @@ pub(super) fn place(
 ) -> Result<Vec<Option<Arc<[TaskId]>>>, GraphError> {
     pin_near_singles(flow, room, constraints)?;
     let mut spreads = vec![None; flow.id_limit()];
+    let hubs = precedent.iter().flat_map(|it| &it.hubs).map(|hub| hub.machine);
     for gang in gangs(flow, constraints) {
         let largest =
             gang.members.iter().copied().max_by_key(|&id| memory(flow, id)).expect("a gang has members");
@@ -42,7 +43,7 @@ pub(super) fn place(
         let seconds = gang.members.iter().map(|&id| flow.seconds(id) + flow.costs.instruction_seconds).sum();
         let before = precedent.and_then(|precedent| precedent.spread_of(&gang.members));
         let spread = match before.filter(|before| before.len() == gang.replicas as usize) {
-            Some(before) => respread(room, &tasks, before, flow.costs),
+            Some(before) => respread(room, &tasks, (before, hubs.clone()), flow.costs),
             None => spread(room, &tasks, gang.replicas as usize, seconds),
         };
         spread.iter().for_each(|&task| room.busy[task] += seconds * room.slowness(task));
@@ -162,14 +163,21 @@ fn with_even_gaps(room: &Room, placed: &[usize], replicas: usize) -> Vec<Option<
     spaced
 }
 
-/// Leaves each replica where it was, if that is one of `tasks`. Those of a machine that has none go to the steadiest idle one like it.
-fn respread(room: &Room, tasks: &[usize], before: &[TaskId], costs: &Costs) -> Vec<usize> {
+/// Leaves each replica where it was, if that is one of `tasks`. Those of a machine that has none go to the steadiest idle one like it,
+/// and to one of the `hubs` only if there is no other.
+fn respread(
+    room: &Room,
+    tasks: &[usize],
+    (before, hubs): (&[TaskId], impl Iterator<Item = MachineId>),
+    costs: &Costs,
+) -> Vec<usize> {
     let keep = |&task: &TaskId| room.position(task).filter(|task| tasks.binary_search(task).is_ok());
     let used = BTreeSet::from_iter(before.iter().map(|task| task.machine));
     let mut idle =
         Vec::from_iter(tasks.iter().map(|&it| room.id(it).machine).filter(|it| !used.contains(it)));
     idle.dedup();
-    idle.sort_by_key(|&machine| costs.unsteadiness(machine).to_bits());
+    let hubs = BTreeSet::from_iter(hubs);
+    idle.sort_by_key(|&machine| (hubs.contains(&machine), costs.unsteadiness(machine).to_bits()));
     let place = |replicas: &[TaskId]| {
         let on = |machine| replicas.iter().map(move |&task| keep(&TaskId { machine, ..task }));
         let is_lost = replicas.iter().all(|task| keep(task).is_none());

@@ -4,7 +4,7 @@
 //! that is late if that pays, and light replicas may be quicker on only the steadier ones. `shares` then divides the replicas among them.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -19,12 +19,14 @@ use crate::{Cluster, Costs, Task, quantile};
 
 /// Replicas on no more machines than this stay on all of them, unless one is late.
 const MOST_MACHINES_UNPACKED: usize = 12;
-/// Replicas may go on fewer machines if their work and their wait for the latest would fall to this share.
+/// On one host, replicas may go on fewer machines if their work and their wait for the latest would fall to this share.
 const WORTH_FEWER_MACHINES: f64 = 0.95;
+/// Between hosts those may grow to this share, since fewer machines also have less to exchange.
+const BORNE_BY_FEWER_HOSTS: f64 = 1.5;
 /// With pairs, replicas take at most this share of the machines. It is over a half, or the loss of one machine could halve their number.
 /// The steadiest then have no second machine.
 const MOST_SHARE_FOR_PAIRS: f64 = 0.57;
-/// For owners on machines of their own, one in this many is set aside.
+/// For owners on machines of their own, one in this many is set aside, unless their number is given.
 const MACHINES_FOR_AN_IDLE_OWNER: usize = 4;
 /// A product that takes this long borrows its machine's idle cores.
 const LEAST_DIVISIBLE_SECONDS: f64 = 1e-3;
@@ -71,14 +73,30 @@ impl Placement {
         self.respread(flow, |_, spread, tower| shares::deal(spread, tower, cluster, flow.costs))
     }
 
-    /// Raises the replicas on each machine to a power of two, so that at least a third of their machines are left out. Gives `None`
-    /// if the stalls that this avoids would not even make up for the longer work.
-    pub fn packed(&self, flow: &Flow, cluster: &Cluster) -> Option<Self> {
+    /// Itself, and then the same with ever higher powers of two replicas on each machine, for as long as one of those might be the quickest.
+    ///
+    /// So whatever a smaller cluster would try, a larger one tries too.
+    pub fn and_narrower(self, flow: &Flow, cluster: &Cluster) -> Vec<Self> {
+        let margin = if flow.costs.has_late_machines() { BORNE_BY_FEWER_HOSTS } else { WORTH_FEWER_MACHINES };
         let pack = |_, spread: &[TaskId], tower: Tower| {
             pack_tighter(spread, tower, (&[], &self.set_aside), cluster, flow.costs)
         };
-        let packed = self.clone().respread(flow, pack).with_shares(flow, cluster);
-        (packed.work_and_stalls(flow) < WORTH_FEWER_MACHINES * self.work_and_stalls(flow)).then_some(packed)
+        let seconds = |placement: &Self| placement.work(flow) + placement.stalls(flow);
+        let (mut least, mut even, mut all) = (seconds(&self), self.clone(), vec![self.clone()]);
+        loop {
+            let (wider, tighter) = (even.machines(), even.respread(flow, pack));
+            let packed = tighter.clone().with_shares(flow, cluster);
+            if tighter.machines() == wider || seconds(&packed) >= margin * least {
+                return all;
+            }
+            (least, even) = (least.min(seconds(&packed)), tighter);
+            all.push(packed);
+        }
+    }
+
+    /// Those that have replicas.
+    pub fn machines(&self) -> BTreeSet<MachineId> {
+        self.distinct_spreads().flatten().map(|task| task.machine).collect()
     }
 
     /// Packs the replicas so that they and their pairs take no more than so many machines, or than there are.
@@ -93,8 +111,14 @@ impl Placement {
         let (asked, mut others) =
             (machines.map_or(usize::MAX, |it| it as usize), computing_machines(cluster));
         if owners_on == OwnersOn::Idle {
-            others.sort_by_key(|&machine| flow.costs.unsteadiness(machine).to_bits());
-            let count = owners.map_or(usual_idle_owners(cluster), |it| it as usize);
+            let busy = precedent.iter().flat_map(|it| &it.spreads).flat_map(|(_, spread)| spread);
+            let busy = BTreeSet::from_iter(busy.map(|task| task.machine));
+            let unsteadiness = |machine| match busy.contains(&machine) {
+                true => flow.costs.unsteadiness(machine),
+                false => self.incumbents.unsteadiness_of_idle(machine, flow.costs),
+            };
+            others.sort_by_key(|&machine| unsteadiness(machine).to_bits());
+            let count = owners.map_or(others.len() / MACHINES_FOR_AN_IDLE_OWNER, |it| it as usize);
             self.set_aside = others.drain(..count.min(others.len() / 2)).collect();
         }
         let most = match (cover, owners_on) {
@@ -123,7 +147,7 @@ impl Placement {
         let used = BTreeSet::from_iter(used.map(|task| task.machine));
         let mut idle = computing_machines(cluster);
         idle.retain(|&machine| !used.contains(&machine) && !costs.measure(machine).is_late());
-        idle.sort_by_key(|&machine| costs.unsteadiness(machine).to_bits());
+        idle.sort_by_key(|&machine| self.incumbents.unsteadiness_of_idle(machine, costs).to_bits());
         idle
     }
 
@@ -180,23 +204,26 @@ impl Placement {
         towers
     }
 
-    /// The seconds that the replicas take on an average machine, and those that a step loses to the latest of theirs.
-    fn work_and_stalls(&self, flow: &Flow) -> f64 {
-        let costs = flow.costs;
-        let (mut machines, mut seconds) = (BTreeMap::new(), 0.0);
-        for (_, spread, tower) in self.towers(flow) {
+    /// The seconds that the replicas take on an average machine.
+    pub fn work(&self, flow: &Flow) -> f64 {
+        let work = |(_, spread, tower): (NodeId, &Arc<[TaskId]>, Tower)| {
             let cores =
-                costs.machine_cores.map_or(usize::MAX, |cores| cores as usize * count_machines(spread));
-            let cores = costs.shared_cores.map_or(cores, |cores| cores as usize);
+                flow.costs.machine_cores.map_or(usize::MAX, |cores| cores as usize * count_machines(spread));
+            let cores = flow.costs.shared_cores.map_or(cores, |cores| cores as usize);
             let tasks = BTreeSet::from_iter(spread.iter()).len();
-            seconds += tower.seconds * spread.len() as f64 / cores.min(tasks) as f64;
-            machines.extend(spread.iter().map(|task| (task.machine, 1.0)));
-        }
-        seconds + costs.lateness(&machines) / f64::from(flow.overlap)
+            tower.seconds * spread.len() as f64 / cores.min(tasks) as f64
+        };
+        self.towers(flow).into_iter().map(work).sum()
+    }
+
+    /// The seconds that a step loses to the latest of their machines.
+    fn stalls(&self, flow: &Flow) -> f64 {
+        let machines = self.machines().into_iter().map(|machine| (machine, 1.0));
+        flow.costs.lateness(&machines.collect()) / f64::from(flow.overlap)
     }
 }
 
-/// Leaves out at least a third of a spread's machines, if it has many.
+/// Raises the replicas on each of a spread's machines to the next power of two, if it has many.
 fn pack_tighter(
     spread: &[TaskId],
     tower: Tower,
@@ -205,7 +232,7 @@ fn pack_tighter(
     costs: &Costs,
 ) -> Option<Vec<TaskId>> {
     let crews = Crew::all_in(spread, tower, cluster, costs);
-    let each = (3 * spread.len()).div_ceil(2 * crews.len()).next_power_of_two();
+    let each = spread.len().div_ceil(crews.len().max(2) - 1).next_power_of_two();
     (crews.len() > MOST_MACHINES_UNPACKED).then(|| pack(crews, (spread.len(), each), seating, costs))
 }
 
@@ -231,11 +258,6 @@ fn pack(
     let seats = Vec::from_iter((0..replicas.div_ceil(each)).map(&mut incumbent));
     let seated = seats.into_iter().map(|seat| seat.or_else(|| crews.pop()).expect("there are enough"));
     seated.flat_map(|crew| crew.tasks_for(each)).take(replicas).collect()
-}
-
-/// How many machines are set aside for owners, unless that is given.
-pub(crate) fn usual_idle_owners(cluster: &Cluster) -> usize {
-    computing_machines(cluster).len() / MACHINES_FOR_AN_IDLE_OWNER
 }
 
 fn computing_machines(cluster: &Cluster) -> Vec<MachineId> {

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_graph::{Pure, Step};
 use stepwise_planner::{Cluster, Costs, Plan, Request};
 use stepwise_program::{
-    Action, Backup, Choices, Cover, Exchange, ExchangeForm, Homes, Instruction, MachineId, MachinePlan,
-    OwnersOn, Place, Placer, Repeats, TaskId,
+    Action, Backup, Cover, Exchange, ExchangeForm, Homes, Instruction, MachineId, MachinePlan, OwnersOn,
+    Place, Placer, Repeats, TaskId,
 };
 
 use crate::equivalence::{odd_costs, seeds};
@@ -234,43 +234,6 @@ fn backups_are_chosen_where_machines_stall_and_fewer_machines_where_allowed_howe
         let machines = BTreeSet::from_iter(free.precedent.spreads[0].1.iter().map(|task| task.machine));
         assert_eq!(machines.len(), 25, "{}", free.description);
     }
-}
-
-fn links(plan: &Plan) -> BTreeSet<(MachineId, MachineId)> {
-    let pairs =
-        plan.machines.iter().flat_map(|(&one, part)| part.peers.iter().map(move |&other| (one, other)));
-    pairs.filter(|(one, other)| one < other).collect()
-}
-
-#[test]
-fn on_hundreds_of_machines_hosts_are_siblings_and_a_repair_keeps_them() {
-    let step = Ranker { towers: 800, shards: 100, hidden: 8, ..Ranker::FULL }.step();
-    let stalls = |seed: u32| late((0..225).map(|machine| f64::from((machine * 37 + seed) % 101) * 3e-5));
-    let (mut cluster, costs) = (cluster(100, 800, 4), Costs { measures: stalls(0), ..between_hosts() });
-    let (plan, homes) = plan_with(&step, &cluster, Placer::Wide, &costs).unwrap();
-    let Choices { form, owners, .. } = plan.precedent.choices;
-    let (bare, _) =
-        covered(&step, &cluster, Exchange { form: Some(form), owners, ..flat(Cover::None, 2) }, &costs);
-    assert!(table(&plan).backups.len() >= 170, "{}", plan.description);
-    assert!(
-        2 * links(&plan).len() < 5 * links(&bare).len(),
-        "{} and {}",
-        links(&plan).len(),
-        links(&bare).len()
-    );
-
-    let is_lost = |machine: MachineId| machine.0 >= 25 && machine.0 % 20 == 3;
-    cluster.tasks.retain(|task| !is_lost(task.id.machine));
-    let (homes, costs) =
-        (&Vec::from_iter(homes.into_iter().map(Some)), &Costs { measures: stalls(50), ..costs });
-    let (step, cluster, standbys, memory_limit) = (&step, &cluster, &plan.standbys, &Default::default());
-    let request = Request { step, cluster, homes, standbys, placer: Placer::Wide, costs, memory_limit };
-    let (repaired, _) = stepwise_planner::repair(&request, &plan.precedent).unwrap();
-    validate(&repaired, cluster);
-    let mut spared = table(&plan).backups.iter().filter(|it| !is_lost(it.part) && !is_lost(it.host));
-    assert!(spared.all(|it| table(&repaired).backups.contains(it) || owns(&repaired, it.part)));
-    let (old, new) = (links(&plan), links(&repaired));
-    assert!(5 * (&new - &old).len() < old.len(), "{} new links beside {}", (&new - &old).len(), old.len());
 }
 
 #[test]

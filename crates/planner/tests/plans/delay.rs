@@ -122,11 +122,17 @@ fn delayed_steps_equal_the_serial_run_in_any_order_of_messages() {
 
 #[test]
 fn on_hundreds_of_machines_a_delay_adds_few_frames_and_is_forecast_to_double_the_pace() {
-    let [plain, delayed] = [None, Some(Delay { steps: 2, after: 200 })].map(|delay| {
-        let step = Ranker { towers: 4000, shards: 800, rows: 1 << 24, delay, ..Ranker::FULL }.step();
-        let costs = Costs { machine_cores: Some(2), ..between_hosts() };
-        plan_with(&step, &cluster(800, 4000, 16), Placer::Cost, &costs).unwrap().0
-    });
+    let plans = |placer| {
+        [None, Some(Delay { steps: 2, after: 200 })].map(|delay| {
+            let step = Ranker { towers: 4000, shards: 800, rows: 1 << 24, delay, ..Ranker::FULL }.step();
+            let costs = Costs { machine_cores: Some(2), ..between_hosts() };
+            plan_with(&step, &cluster(800, 4000, 16), placer, &costs).unwrap().0
+        })
+    };
+    let [plain, delayed] = plans(Placer::Cost);
+    assert!(2.0 * delayed.forecast.seconds < plain.forecast.seconds, "{}", delayed.forecast.text);
+    // Without a delay, the default is another form.
+    let [plain, delayed] = plans(Placer::CostWith(ExchangeForm::Striped));
     let frames = |plan: &Plan| {
         let actions = plan.machines.values().flat_map(|part| &part.agent.instructions);
         actions.filter(|it| matches!(it.action, Action::Send { to: Place::Agent(_), .. })).count()

@@ -20,6 +20,7 @@ mod shape;
 mod sketch;
 mod streams;
 mod validate;
+mod wide;
 
 use std::sync::Arc;
 

@@ -115,6 +115,37 @@ fn a_recast_swaps_only_the_machines_that_have_become_far_later_than_idle_ones() 
 }
 
 #[test]
+fn by_default_too_a_recast_swaps_only_those_and_such_owners() {
+    let (step, cluster) = (&Ranker::FULL.step(), &cluster(80, 400, 8));
+    let costs = |ms: &dyn Fn(u32) -> f64| Costs {
+        measures: late((0..60).map(|machine| ms(machine) / 1e3)),
+        ..between_hosts()
+    };
+    let at_first = |machine| [0.1, 0.15, 2.0][usize::from(machine >= 22) + usize::from(machine >= 47)];
+    let old = plan_with(step, cluster, Placer::Cost, &costs(&at_first)).unwrap();
+    let owners = |plan: &Plan| {
+        Vec::from_iter(plan.precedent.hubs.iter().filter(|it| it.ends == 12).map(|it| it.machine.0))
+    };
+    assert!(
+        shares(&old.0).into_keys().eq(22..47) && owners(&old.0).into_iter().eq(10..22),
+        "{:?}",
+        old.0.precedent.choices
+    );
+    let later = costs(&|machine| match machine {
+        12 | 30 => 5.0,
+        13 => 0.25,
+        31 => 0.4,
+        50 => 0.05,
+        51 | 52 => 0.4,
+        _ => at_first(machine),
+    });
+    let (new, _) = recast_with(step, cluster, Placer::Cost, &later, &old);
+    assert!(owners(&new).into_iter().eq((10..22).filter(|&it| it != 12).chain([50])), "{:?}", owners(&new));
+    assert!(!shares(&new).contains_key(&30) && moved(&old.0, &new) == 16);
+    assert!(new.forecast.seconds < 0.9 * old.0.model.forecast(cluster, &later).seconds);
+}
+
+#[test]
 fn recast_random_graphs_equal_the_serial_run() {
     let (serial, mut changed) = (Interpreter::new(), 0);
     for seed in seeds(100) {

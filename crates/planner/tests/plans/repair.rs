@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use stepwise_graph::Step;
 use stepwise_graph::serial::Interpreter;
 use stepwise_planner::{Cluster, Costs, Plan, Request, repair};
-use stepwise_program::{Action, Homes, MachineId, Placer};
+use stepwise_program::{Action, Exchange, ExchangeForm, Homes, MachineId, Placer};
 
 use crate::equivalence::{random_cluster, seeds};
 use crate::models::Ranker;
@@ -144,13 +144,15 @@ fn after_a_loss_among_hundreds_of_machines_relays_keep_their_links_and_stay_even
             ..between_hosts()
         }
     });
-    let (first, homes) = plan_with(&step, &whole, Placer::Wide, &before).unwrap();
+    let placer =
+        Placer::Exchange(Exchange { form: Some(ExchangeForm::Striped), ..Placer::Wide.exchange().unwrap() });
+    let (first, homes) = plan_with(&step, &whole, placer, &before).unwrap();
     let request = Request {
         step: &step,
         cluster: &left,
         homes: &Vec::from_iter(homes.into_iter().map(Some)),
         standbys: &[],
-        placer: Placer::Wide,
+        placer,
         costs: &after,
         memory_limit: &Default::default(),
     };

@@ -136,12 +136,19 @@ fn a_standby_is_sent_the_data_and_does_not_read_it() {
 fn with_a_fed_batch_the_gradient_does_not_wait_for_the_loss() {
     let cluster = cluster(8, 40, 8);
     let step = Ranker { towers: 40, rows: 9999, shards: 8, is_fed: true, ..Ranker::FULL }.step();
-    let (plan, _) =
-        plan_with(&step, &cluster, Placer::CostWith(ExchangeForm::Flat), &Costs::default()).unwrap();
-    println!("{}\n{}", plan.forecast.text, plan.description);
-    // The first machine also works out the mean. Elsewhere, the losses leave with the gradients.
-    for program in &towers(&plan, &cluster)[8..] {
-        assert_eq!(messages(program).1.last(), Some(&8), "{:?}", messages(program));
+    let losses = step.graph.nodes().iter().find(|it| it.op == Op::Join).unwrap().inputs[0].node;
+    for placer in [Placer::CostWith(ExchangeForm::Flat), Placer::Cost] {
+        let (plan, _) = plan_with(&step, &cluster, placer, &Costs::default()).unwrap();
+        println!("{}\n{}", plan.forecast.text, plan.description);
+        // The first machine also works out the mean. Elsewhere, the losses leave with the gradients.
+        for program in &towers(&plan, &cluster)[8..] {
+            let mut sends = program.instructions.iter().filter(|it| matches!(it.action, Action::Send { .. }));
+            let sent = &sends.next_back().unwrap().inputs;
+            let mut losses =
+                program.instructions.iter().filter(|it| it.node == losses && it.action != Action::Receive);
+            assert!(sent.len() >= 8 && losses.any(|it| it.outputs.iter().any(|slot| sent.contains(slot))));
+            assert!(placer == Placer::Cost || sent.len() == 8, "{:?}", messages(program));
+        }
     }
 }
 
@@ -426,14 +433,18 @@ pub fn lateness_of(stolen: f64, cores: u32) -> f64 {
 }
 
 /// The plan for ten times the main job.
-fn tenfold(per_machine: usize, costs: Costs) -> Plan {
+fn tenfold(per_machine: usize, placer: Placer, costs: Costs) -> Plan {
     let model = Ranker { towers: 4000, shards: 800, rows: 1 << 24, ..Ranker::FULL };
-    plan_with(&model.step(), &cluster(800, 4000, per_machine), Placer::Cost, &costs).unwrap().0
+    plan_with(&model.step(), &cluster(800, 4000, per_machine), placer, &costs).unwrap().0
 }
 
 #[test]
 fn on_hundreds_of_machines_all_relay_alike_and_dense_stripes_share_the_frames_of_rows() {
-    let plan = tenfold(16, Costs { machine_cores: Some(2), ..between_hosts() });
+    let plan = tenfold(
+        16,
+        Placer::CostWith(ExchangeForm::Striped),
+        Costs { machine_cores: Some(2), ..between_hosts() },
+    );
     assert!(plan.description.contains("striped"), "{}", plan.description);
     let sent = |machine| plan.machines[&MachineId(machine)].sent_bytes.values().sum::<u64>();
     // The last group is short.
@@ -452,7 +463,7 @@ fn on_hundreds_of_machines_all_relay_alike_and_dense_stripes_share_the_frames_of
 
 #[test]
 fn light_replicas_leave_most_of_a_thousand_machines_out_and_heavy_ones_do_not() {
-    let plan = tenfold(5, on_crowded_hosts(2));
+    let plan = tenfold(5, Placer::Cost, on_crowded_hosts(2));
     assert!((200..350).contains(&plan.machines.len()), "{}", plan.description);
     assert!(plan.machines.keys().all(|machine| stolen_share(machine.0) < 0.2));
     let costs = Costs { compute_scale: 1000.0, ..on_crowded_hosts(2) };
@@ -486,6 +497,33 @@ fn replicas_go_on_the_machines_whose_hosts_steal_least_and_a_repair_leaves_them_
         stepwise_planner::repair(&Request { cluster: &left, ..request }, &plan.precedent).unwrap();
     let new = repaired.machines.keys().filter(|it| !plan.machines.contains_key(it)).map(|it| share(&it.0));
     assert!(new.eq(idle.iter().map(share).reduce(f64::min)), "the steadiest of the idle takes over");
+}
+
+#[test]
+fn by_default_the_steadiest_own_and_the_next_have_the_replicas_and_a_repair_leaves_them_there() {
+    let (step, cluster, costs) = (&Ranker::FULL.step(), &cluster(80, 400, 8), &on_crowded_hosts(4));
+    let (plan, homes) = plan_with(step, cluster, Placer::Cost, costs).unwrap();
+    let has_replicas =
+        |plan: &Plan, id: u32| plan.precedent.spreads[0].1.iter().any(|task| task.machine.0 == id);
+    let owns = |id: u32| plan.precedent.hubs.iter().any(|hub| hub.machine.0 == id && hub.ends == 12);
+    let mut machines = Vec::from_iter(10..60);
+    machines.sort_by_key(|&id| (!owns(id), !has_replicas(&plan, id), stolen_share(id).to_bits()));
+    assert!(machines.is_sorted_by_key(|&id| stolen_share(id)));
+    assert!(owns(machines[11]) && !has_replicas(&plan, machines[11]) && !owns(machines[12]));
+    assert!(has_replicas(&plan, machines[36]) && !has_replicas(&plan, machines[37]));
+
+    let (homes, memory_limit) = (&Vec::from_iter(homes.into_iter().map(Some)), &Default::default());
+    let request = Request { step, cluster, homes, standbys: &[], placer: Placer::Cost, costs, memory_limit };
+    assert!(stepwise_planner::repair(&request, &plan.precedent).unwrap().0.machines == plan.machines);
+    let mut left = cluster.clone();
+    left.tasks.retain(|task| task.id.machine.0 != machines[12]);
+    let (repaired, _) =
+        stepwise_planner::repair(&Request { cluster: &left, ..request }, &plan.precedent).unwrap();
+    let new = machines.iter().filter(|&&id| has_replicas(&repaired, id) && !has_replicas(&plan, id));
+    assert!(
+        new.map(|&id| stolen_share(id)).eq([stolen_share(machines[37])]),
+        "the steadiest idle one, and no owner"
+    );
 }
 
 #[test]

@@ -86,9 +86,14 @@ pub(super) type Loads = FxHashMap<Place, usize>;
 ///
 /// A new host needs new connections, which hold up a change of plan. So each set has a fixed position among the group's replicas, and goes
 /// to the member there. Only if that one has a part already, or quicker or steadier ones are to spare, does the nearest of the least loaded take it.
-pub(super) fn appoint(members: &[Subtree], sets: usize, loads: &mut Loads, costs: &Costs) -> Vec<Place> {
+pub(super) fn appoint(
+    members: &[Subtree],
+    sets: usize,
+    loads: &mut Loads,
+    (costs, unsteadiness): (&Costs, impl Fn(MachineId) -> f64),
+) -> Vec<Place> {
     let runs = Vec::from_iter(members.chunk_by(|a, b| a.place == b.place).map(|run| &run[0]));
-    let unsteadiness = |at: usize| costs.unsteadiness(runs[at].place.machine());
+    let unsteadiness = |at: usize| unsteadiness(runs[at].place.machine());
     let mut ranked = Vec::from_iter((0..runs.len()).map(unsteadiness));
     ranked.sort_by(f64::total_cmp);
     let tolerated = ranked[sets.min(runs.len()) - 1].max(TOLERATED_UNSTEADINESS * ranked[0]);

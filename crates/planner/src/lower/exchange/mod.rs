@@ -33,7 +33,7 @@ pub(super) use self::hosts::{Subtree, count_burdened};
 pub(super) use self::routes::{Builder, DISTINCT_SHARE, Exchange, ID_BYTES, Junction, Lane, count, sizes};
 pub(super) use self::rows::Exchanges;
 pub(crate) use self::shape::Breadth;
-pub(super) use self::shape::MOST_PEERS;
+pub(super) use self::shape::MOST_FLAT_MACHINES;
 pub(super) use self::sums::summed_bytes;
 pub(super) use self::tree::{Part, Shape, Tree};
 use super::Lowering;
@@ -44,7 +44,9 @@ pub(super) type Trees = FxHashMap<(Vec<Subtree>, Shape), Rc<Tree>>;
 impl Lowering<'_> {
     /// The same leaves and shape always give the same tree, so that all that goes along it can share frames.
     pub(super) fn tree(&mut self, leaves: &[Subtree], shape: Shape) -> Rc<Tree> {
-        let grow = |(leaves, shape): &(Vec<Subtree>, Shape)| Tree::new(leaves, shape, self.flow.costs).into();
+        let (costs, incumbents) = (self.flow.costs, &self.placement.incumbents);
+        let grow =
+            |(leaves, shape): &(Vec<Subtree>, Shape)| Tree::new(leaves, shape, costs, incumbents).into();
         self.trees.entry((leaves.to_vec(), shape)).or_insert_with_key(grow).clone()
     }
 }

@@ -12,9 +12,13 @@ use crate::fan::{Fan, aligned_groups};
 use crate::place::MACHINES_FOR_EACH_SPARED;
 
 /// Beyond this there are relays whatever a hop costs, so that no machine's connections grow with the cluster.
-pub(in crate::lower) const MOST_PEERS: usize = 128;
+pub(super) const MOST_PEERS: usize = 128;
 /// The planner compares plans with and without relays if replicas are on at least this many machines.
 const FEWEST_RELAYED: usize = 20;
+/// Owners hear straight from no more machines than this.
+pub(in crate::lower) const MOST_FLAT_MACHINES: usize = 64;
+/// Beyond that, only the steadiest one in so many relays for them.
+const MACHINES_FOR_A_RELAY: usize = 2;
 /// Every owner talks to every machine that holds shards, so a large cluster has no more owners than this.
 const OWNERS_OF_MANY_MACHINES: usize = 48;
 /// With no more machines than this, fewer owners would save too few frames to matter.
@@ -64,14 +68,14 @@ impl Breadth {
         self.can_have_relays() && saved > costs.remote_hop(relayed)
     }
 
-    /// One level of relays if there is a radix for it, and then as many as are needed.
-    fn levels(self, radix: Option<usize>, most_peers: usize) -> Vec<Level> {
+    /// One level of relays if there is a radix for it, on one in so many `machines`, and then as many as are needed.
+    fn levels(self, radix: Option<usize>, machines: usize, most_peers: usize) -> Vec<Level> {
         let Some(radix) = radix.or(self.exceeds(most_peers).then(|| self.radix())) else { return Vec::new() };
-        let (count, sets) = (self.leaves.div_ceil(radix), self.sets(radix));
+        let (count, sets) = (self.leaves.div_ceil(radix * machines), self.sets(radix));
         // A few groups to spare, or the loss of a few machines could double the size of all.
         let groups = count + count.div_ceil(8).min(count - 1);
         let rest = Self { leaves: count, ends: self.ends.div_ceil(sets) };
-        [vec![Level::Relays { groups, sets }], rest.levels(None, most_peers)].concat()
+        [vec![Level::Relays { groups, sets }], rest.levels(None, 1, most_peers)].concat()
     }
 
     fn can_have_relays(self) -> bool {
@@ -94,7 +98,7 @@ impl Shape {
     /// Toward the machines that hold shards.
     pub fn to_holders(breadth: Breadth, holders: Vec<Place>, is_relayed: bool) -> Self {
         Self {
-            levels: breadth.levels(is_relayed.then(|| breadth.radix()), MOST_PEERS),
+            levels: breadth.levels(is_relayed.then(|| breadth.radix()), 1, MOST_PEERS),
             ends: Ends::At(holders),
         }
     }
@@ -108,7 +112,7 @@ impl Shape {
     ) -> Self {
         let usual = match is_nested {
             false => count_flat_owners(machines, bytes, costs),
-            true if machines <= MOST_PEERS => machines,
+            true if machines <= MOST_FLAT_MACHINES => machines,
             true => OWNERS_OF_MANY_MACHINES,
         };
         let thinned = (usual as f64 / SQRT_2.powi(choices.thinning.into())).round() as u32;
@@ -118,6 +122,7 @@ impl Shape {
             (Breadth { leaves: machines, ends: wanted }, wanted.next_power_of_two().ilog2().div_ceil(2));
         let levels = breadth.levels(
             is_nested.then(|| breadth.radix().max(1 << even.min((machines / 2).ilog2()))),
+            if machines > MOST_FLAT_MACHINES { MACHINES_FOR_A_RELAY } else { 1 },
             costs.most_peers_of_owners,
         );
         let sets = |level: &Level| if let Level::Relays { sets, .. } = level { *sets } else { 1 };
@@ -209,7 +214,7 @@ mod tests {
                     200_000,
                     &Costs::default(),
                 );
-                let tree = Tree::new(&leaves, &shape, &Costs::default());
+                let tree = Tree::new(&leaves, &shape, &Costs::default(), &Default::default());
                 let hosts = BTreeSet::from_iter(tree.ends());
                 assert!(hosts.len() == tree.stripes() || tasks == 5 && is_nested, "{machines} of {tasks}");
                 assert_eq!(tree.ends().count(), tree.stripes());

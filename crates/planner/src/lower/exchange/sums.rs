@@ -155,7 +155,8 @@ impl Lowering<'_> {
         partials: Vec<WireId>,
         ends: impl IntoIterator<Item = Place>,
     ) -> Vec<WireId> {
-        self.merge_along(merge, &Tree::new(leaves, &Shape::straight_to(ends), self.flow.costs), partials)
+        let tree = Tree::new(leaves, &Shape::straight_to(ends), self.flow.costs, &self.placement.incumbents);
+        self.merge_along(merge, &tree, partials)
     }
 
     /// From a whole tensor at each leaf to a merged stripe at each end.

@@ -7,11 +7,12 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use stepwise_program::{MachineId, OwnerRouting, Place};
+use stepwise_program::{Hub, MachineId, OwnerRouting, Place};
 
 use super::hosts::{Loads, Subtree, appoint};
 use crate::Costs;
 use crate::fan::{aligned_parts, even_ranges};
+use crate::place::Incumbents;
 
 /// All that tells one exchange from another that has the same leaves.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -76,7 +77,7 @@ pub(in crate::lower) struct Tree {
 }
 
 impl Tree {
-    pub fn new(leaves: &[Subtree], shape: &Shape, costs: &Costs) -> Self {
+    pub fn new(leaves: &[Subtree], shape: &Shape, costs: &Costs, incumbents: &Incumbents) -> Self {
         let stripes = match &shape.ends {
             Ends::At(places) => 0..places.len(),
             Ends::Among(count) => 0..*count,
@@ -89,7 +90,7 @@ impl Tree {
         };
         let (parts, loads) =
             (leaves.iter().map(leaf).collect(), vec![Loads::default(); shape.levels.len() + 1]);
-        let mut grower = Grower { parts, shape, loads, costs };
+        let mut grower = Grower { parts, shape, loads, costs, incumbents };
         grower.grow(&Vec::from_iter(0..leaves.len()), stripes, 0);
         Self { parts: grower.parts }
     }
@@ -105,6 +106,16 @@ impl Tree {
     /// The place of each stripe's end.
     pub fn ends(&self) -> impl Iterator<Item = Place> {
         self.parts.iter().filter(|part| part.is_end()).map(Part::place)
+    }
+
+    pub fn hubs(&self) -> impl Iterator<Item = Hub> {
+        let hub = |part: &Part| match part.place() {
+            Place::Agent(machine) => {
+                Some(Hub { machine, ends: self.stripes() as u32, is_end: part.is_end() })
+            }
+            Place::Task(_) => None,
+        };
+        self.parts.iter().filter(|part| !part.is_leaf).filter_map(hub)
     }
 
     pub fn stripes(&self) -> usize {
@@ -194,6 +205,7 @@ struct Grower<'a> {
     /// For each level, and then for the ends.
     loads: Vec<Loads>,
     costs: &'a Costs,
+    incumbents: &'a Incumbents,
 }
 
 impl Grower<'_> {
@@ -229,7 +241,10 @@ impl Grower<'_> {
 
     /// The place of a group's part for each set. It has none where that would merge nothing, or would save nothing on any link.
     fn hosts(&mut self, group: &[Subtree], sets: &[Range<usize>], depth: usize) -> Vec<Option<Place>> {
-        let mut among_members = || appoint(group, sets.len(), &mut self.loads[depth], self.costs).into_iter();
+        let (ends, is_end) = (self.parts[0].stripes.len() as u32, depth == self.shape.levels.len());
+        let unsteadiness = |machine| self.incumbents.unsteadiness(Hub { machine, ends, is_end }, self.costs);
+        let mut among_members =
+            || appoint(group, sets.len(), &mut self.loads[depth], (self.costs, unsteadiness)).into_iter();
         match (self.shape.levels.get(depth), &self.shape.ends) {
             (None | Some(Level::Deputies { .. }), Ends::At(ends)) => {
                 sets.iter().map(|set| Some(ends[set.end - 1])).collect()
@@ -290,7 +305,15 @@ mod tests {
             (groups, owners) = (groups.div_ceil(2 + rng.below(6)), owners * sets);
             levels.push(Level::Relays { groups, sets });
         }
-        (Tree::new(&leaves, &Shape { levels, ends: Ends::Among(owners) }, &Costs::default()), machines.len())
+        (
+            Tree::new(
+                &leaves,
+                &Shape { levels, ends: Ends::Among(owners) },
+                &Costs::default(),
+                &Incumbents::default(),
+            ),
+            machines.len(),
+        )
     }
 
     #[test]

@@ -7,13 +7,13 @@ use stepwise_graph::{NodeId, Op, Pure, TensorType, UpdateKind, Value, VariableRe
 use stepwise_program::{ExchangeForm, TaskId};
 
 use crate::flow::{Flow, Layout};
-use crate::lower::exchange::{DISTINCT_SHARE, MOST_PEERS, pooling_saves_bytes};
+use crate::lower::exchange::{DISTINCT_SHARE, MOST_FLAT_MACHINES, pooling_saves_bytes};
 use crate::place::Placement;
 
 /// The guess for the share of a machine's distinct rows that go through owners.
 pub(super) const NEAR_SHARE: f64 = 0.5;
-/// Beyond this many machines there is no flat exchange, since each owner would wait for too many frames.
-const MOST_MACHINES_FOR_ONE_LEVEL: usize = 64;
+/// Each machine that holds rows has a tensor for every owner, so those machines must be no more than this.
+const MOST_HOLDERS: usize = 256;
 
 /// Some variables whose rows are updated together, such as weights and their optimizer's state.
 pub(super) struct Family {
@@ -56,7 +56,7 @@ impl Family {
     pub fn can_have(&self, form: ExchangeForm) -> bool {
         match form {
             ExchangeForm::Direct | ExchangeForm::Striped => true,
-            ExchangeForm::Flat => self.machines() <= MOST_MACHINES_FOR_ONE_LEVEL,
+            ExchangeForm::Flat => self.machines() <= MOST_FLAT_MACHINES,
             ExchangeForm::Nested => self.machines() >= 4,
         }
     }
@@ -174,8 +174,7 @@ impl<'a> Finder<'a> {
             |&id: &NodeId| matches!(flow.node(id).op, Op::Update(..)) || flow.node(id).after.is_empty();
         let is_sound = variables.keys().copied().all(is_keyed) && nodes.iter().all(is_repeatable);
         let family = Family { spread, rows: Rows::Listed(key), variables, nodes, served };
-        // Each owner has frames for every holder.
-        (is_sound && !family.served.is_empty() && holders.len() <= MOST_PEERS).then_some(family)
+        (is_sound && !family.served.is_empty() && holders.len() <= MOST_HOLDERS).then_some(family)
     }
 
     /// The family of the variable that `read` reads, if it is a dense one that replicas use.

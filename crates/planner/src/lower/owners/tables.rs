@@ -281,10 +281,8 @@ impl Lowering<'_> {
         };
         let lent_ids: Vec<Wires> = verdicts.iter().map(divide).collect();
         let find = |(owner, (lane, kept)): (usize, (&Lane, &Wires))| {
-            self.find(
-                lane,
-                &Wires::from_iter(lent_ids.iter().map(|ids| ids[owner]).chain(kept.iter().copied())),
-            )
+            let lent = self.merge_loans(lent_ids.iter().map(|ids| ids[owner]).collect(), owner, owned.len());
+            self.find(lane, &Wires::from_iter(lent.into_iter().chain(kept.iter().copied())))
         };
         let maps: Vec<WireId> = owned.iter().zip(kept_ids).enumerate().map(find).collect();
 
@@ -321,7 +319,8 @@ impl Lowering<'_> {
                     true,
                 );
                 let lent = lent[..loans.sources].iter().skip(owner).step_by(owned.len());
-                let inputs = [&map].into_iter().chain(lent).chain(&kept).copied().collect();
+                let lent = self.merge_loans(lent.copied().collect(), owner, owned.len());
+                let inputs = [&map].into_iter().chain(&lent).chain(&kept).copied().collect();
                 before.push(self.emit_pass(Action::Stitch, place, inputs, &[size], lane.count)[0]);
                 kept_rows.push(kept);
             }
@@ -329,6 +328,20 @@ impl Lowering<'_> {
             variables.insert(variable, Owned { registers, after: before.clone(), before });
         }
         variables
+    }
+
+    /// What each directory lends one of so many owners. If they are many, those of each group send theirs through one of them.
+    fn merge_loans(&mut self, loans: Wires, owner: usize, owners: usize) -> Wires {
+        // An owner needs half of its links for the replicas.
+        if 2 * loans.len() <= self.flow.costs.most_peers_of_owners {
+            return loans;
+        }
+        let merge = |group: &[WireId]| {
+            let (place, bytes) =
+                (self.net.wire(group[owner % group.len()]).place, self.net.bytes(group.iter().copied()));
+            self.emit_pass(Action::Concat, place, group.into(), &[Size::of(bytes)], 0)[0]
+        };
+        loans.chunks(owners.isqrt().max(2)).map(merge).collect()
     }
 
     /// The rows on every lane of an exchange, filled in for those that end at shards. Each shard's read also waits for
