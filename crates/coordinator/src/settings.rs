@@ -50,6 +50,8 @@ pub struct Settings {
     pub patience: Duration,
     /// How long a shard may be unreachable before its workspace rolls back.
     pub shard_grace: Duration,
+    /// A shard of this size or more is read from the store during that time, by the task that would take it over.
+    pub least_preloaded_bytes: u64,
     /// False if the operator has said that the cluster has no parameter tasks, so that compute tasks hold its variables.
     pub has_parameter_tasks: bool,
     /// How many files the master may have open.
@@ -96,6 +98,7 @@ impl Default for Settings {
             most_relays: 128,
             patience: stepwise_protocol::timing::LEADER_PATIENCE,
             shard_grace: Duration::from_secs(45),
+            least_preloaded_bytes: 64 << 20,
             has_parameter_tasks: true,
             open_files: u64::MAX,
             checkpoints_kept: 5,

@@ -104,6 +104,8 @@ pub enum Probe {
     ForkLinkedParts,
     /// A fork's shard was made from the parts as they were checked, and did not read them again.
     ForkUsedPreload,
+    /// A lost shard's load went on from what had been read during its grace.
+    LoadUsedPreload,
     /// The simulator compared a delta that changes something with the full export.
     DeltaChecked,
     /// A shard followed a rollback by putting back the rows that had changed.

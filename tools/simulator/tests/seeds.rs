@@ -218,9 +218,15 @@ fn a_lost_log_takes_no_reader_out_of_the_history() {
 fn the_last_checkpoint_restores_whatever_the_store_has_lost() {
     use stepwise_protocol::coverage::Probe::*;
     let summary = kept_promises(Stores.cases(0..300));
-    for probe in
-        [SaveFoundFlaw, ScrubFoundDamage, FullSaveStaged, SaveOutlivedCaller, SaveResumed, ShardRewound]
-    {
+    for probe in [
+        SaveFoundFlaw,
+        ScrubFoundDamage,
+        FullSaveStaged,
+        SaveOutlivedCaller,
+        SaveResumed,
+        ShardRewound,
+        LoadUsedPreload,
+    ] {
         assert!(summary.probes.count(probe) > 0, "{probe:?}");
     }
 }

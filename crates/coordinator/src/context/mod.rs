@@ -212,14 +212,27 @@ impl Context {
         &mut self,
         workspace: WorkspaceId,
         task: TaskId,
-        (shard, version): (ShardId, Version),
+        shard: (ShardId, Version),
         chore: impl FnOnce(ChoreId) -> Chore,
     ) -> ChoreId {
+        let order @ ChoreOrder { id, .. } = self.chore_order(workspace, task, shard, chore);
+        self.command(task.machine, Command::Chore(order));
+        id
+    }
+
+    /// What [`Self::send_chore`] sends.
+    pub fn chore_order(
+        &mut self,
+        workspace: WorkspaceId,
+        task: TaskId,
+        (shard, version): (ShardId, Version),
+        chore: impl FnOnce(ChoreId) -> Chore,
+    ) -> ChoreOrder {
         let exists = self.ledger.workspaces.contains_key(&workspace);
         let (tenant, priority) =
             if exists { (self.tenant_id(workspace), self.priority(workspace)) } else { Default::default() };
         let (id, store) = (ChoreId(self.fresh_id()), self.ledger.store_identity());
-        let order = ChoreOrder {
+        ChoreOrder {
             id,
             task: task.index,
             workspace,
@@ -229,9 +242,7 @@ impl Context {
             version,
             store,
             chore: chore(id),
-        };
-        self.command(task.machine, Command::Chore(order));
-        id
+        }
     }
 
     /// The same, for a chore that concerns no shard.

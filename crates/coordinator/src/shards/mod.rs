@@ -4,7 +4,7 @@
 //! `inventory` that starts every epoch, and from the `loads` of those that were missing. `layout` says where each copy should be, from what
 //! `sites` shows it, and the `reconciler` works towards that. `copies` changes the holders,
 //! `streams` makes new copies or brings `lagging` ones up to date, `giving_up` ends those that do more harm than good, and `moves` answers requests for them. `rehoming` places the shards that have no holder
-//! left, where `packing` finds room for them and `returning` for those whose drops were undone. `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
+//! left, `preloads` has them read meanwhile, where `packing` finds room for them and `returning` for those whose drops were undone. `reshard` changes how many there are, as `divisions` lays them out. `heat` cuts and spreads a shard
 //! that gets far more than its share of the work.
 
 mod copies;
@@ -18,6 +18,7 @@ mod layout;
 mod loads;
 mod moves;
 mod packing;
+mod preloads;
 mod reconciler;
 mod rehoming;
 mod reshard;

@@ -7,11 +7,23 @@ use stepwise_graph::{Constraint, GraphError, Variable};
 use stepwise_ledger::catalog::Declaration;
 use stepwise_planner::{Cluster, place_shards};
 use stepwise_program::{Homes, TaskId};
-use stepwise_protocol::{VariableId, WorkspaceId};
+use stepwise_protocol::{ShardId, VariableId, WorkspaceId};
 use stepwise_tensor::DType;
 
 /// For some tasks that shards were on, the task that takes them all.
 pub(super) type Successors = BTreeMap<TaskId, TaskId>;
+
+/// For some shards, the task that each should go to if it has room.
+pub(super) type Preferences = BTreeMap<(WorkspaceId, ShardId), TaskId>;
+
+/// Which task a shard is offered first.
+#[derive(Clone, Copy)]
+enum FirstChoice<'a> {
+    /// The successor of its former task, if that has one.
+    Successor(&'a Successors),
+    /// The preferred one. Otherwise variables that shared all their tasks go on doing so.
+    Preferred(&'a Preferences),
+}
 
 /// A variable of which some shards need a home.
 #[derive(Clone)]
@@ -46,14 +58,27 @@ impl Homeless<'_> {
 /// Shards are spread as new ones would be, if that works. Otherwise those that shared a task share one again, which
 /// works on any tasks that are as large as the former ones. The last resort is to place the largest shards first.
 pub(super) fn pack(homeless: &[Homeless], cluster: &mut Cluster) -> Result<Vec<Homes>, GraphError> {
+    pack_preferring(homeless, &Preferences::new(), cluster)
+}
+
+/// The same, but it first tries to give some shards their `preferred` tasks.
+pub(super) fn pack_preferring(
+    homeless: &[Homeless],
+    preferred: &Preferences,
+    cluster: &mut Cluster,
+) -> Result<Vec<Homes>, GraphError> {
     let in_order: Vec<_> = (0..homeless.len()).collect();
-    place_in_turn(homeless, &in_order, None, cluster).or_else(|error| {
+    place_in_turn(homeless, &in_order, FirstChoice::Preferred(preferred), cluster).or_else(|error| {
+        if !preferred.is_empty() {
+            return pack(homeless, cluster);
+        }
         if !has_room_in_all(homeless, cluster) {
             return Err(error);
         }
         let successors = choose_successors(homeless, &[], cluster.clone());
-        pack_beside(homeless, &successors, cluster)
-            .or_else(|_| place_in_turn(homeless, &by_size(homeless), None, cluster))
+        pack_beside(homeless, &successors, cluster).or_else(|_| {
+            place_in_turn(homeless, &by_size(homeless), FirstChoice::Preferred(preferred), cluster)
+        })
     })
 }
 
@@ -63,7 +88,7 @@ pub(super) fn pack_beside(
     successors: &Successors,
     cluster: &mut Cluster,
 ) -> Result<Vec<Homes>, GraphError> {
-    place_in_turn(homeless, &by_size(homeless), Some(successors), cluster)
+    place_in_turn(homeless, &by_size(homeless), FirstChoice::Successor(successors), cluster)
 }
 
 fn by_size(homeless: &[Homeless]) -> Vec<usize> {
@@ -78,22 +103,31 @@ fn has_room_in_all(homeless: &[Homeless], cluster: &Cluster) -> bool {
     needed.fold(0, u64::saturating_add) <= free.fold(0, u64::saturating_add)
 }
 
-/// Each shard goes to the successor of its former task, if that has one. Without `successors`, variables that shared all
-/// their tasks go on doing so.
 fn place_in_turn(
     homeless: &[Homeless],
     order: &[usize],
-    successors: Option<&Successors>,
+    first_choice: FirstChoice,
     cluster: &mut Cluster,
 ) -> Result<Vec<Homes>, GraphError> {
     let (mut trial, mut placed) = (cluster.clone(), vec![Homes::new(); homeless.len()]);
     let positions: BTreeMap<_, _> = trial.tasks.iter().map(|task| task.id).zip(0..).collect();
     let mut first_alike = BTreeMap::new();
     for &at in order {
-        let Homeless { id: (workspace, _), declaration, homes, kept } = &homeless[at];
-        let beside = match successors {
-            Some(successors) => homes.iter().map(|home| *successors.get(home).unwrap_or(home)).collect(),
-            None => placed[*first_alike.entry((workspace, homes)).or_insert(at)].clone(),
+        let Homeless { id: (workspace, variable), declaration, homes, kept } = &homeless[at];
+        let beside: Homes = match first_choice {
+            FirstChoice::Successor(successors) => {
+                homes.iter().map(|home| *successors.get(home).unwrap_or(home)).collect()
+            }
+            FirstChoice::Preferred(preferred) => {
+                let mut beside = placed[*first_alike.entry((workspace, homes)).or_insert(at)].clone();
+                let key = |index| (*workspace, ShardId { variable: *variable, index });
+                for (&(_, shard), &task) in preferred.range(key(0)..key(homes.len() as u32)) {
+                    // A former home is not among the cluster's tasks, and so stands for no choice.
+                    beside.extend(&homes[beside.len()..]);
+                    beside[shard.index as usize] = task;
+                }
+                beside
+            }
         };
         placed[at] = place_shards(&declaration.variable, kept, Some(&beside), &trial)?;
         for (shard, home) in (0..).zip(&placed[at]).filter(|&(shard, _)| kept[shard as usize].is_none()) {

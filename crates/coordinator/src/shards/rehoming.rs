@@ -18,7 +18,8 @@ use super::Shards;
 use super::divisions::for_each_copy;
 use super::former_layout::{FormerLayout, Shift};
 use super::loads::is_in_store;
-use super::packing::{Homeless, pack, pack_beside};
+use super::packing::{Homeless, pack, pack_beside, pack_preferring};
+use super::preloads::Preloads;
 use super::returning::Placement;
 use super::sites::Sites;
 use super::states::State;
@@ -54,6 +55,7 @@ pub struct HomeFinder {
     due_at: Duration,
     /// When copies were last seen on their way, while some had to make room.
     shifted_at: Duration,
+    preloads: Preloads,
 }
 
 impl HomeFinder {
@@ -72,12 +74,12 @@ impl HomeFinder {
         }
         cx.members.kept_room.clear();
         cx.members.room_owed_since.take_if(|_| cx.fence.is_checked());
-        let mut homeless = find_homeless(cx, &is_proven);
+        let mut homeless = find_homeless(cx, &is_proven, Context::is_given_up);
         let resized =
             Vec::from_iter(homeless.iter().filter_map(|it| Some((it.id.0, size_as_saved(cx, it)?))));
         if !resized.is_empty() {
             resized.into_iter().for_each(|(workspace, edit)| cx.edit(workspace, edit));
-            homeless = find_homeless(cx, &is_proven);
+            homeless = find_homeless(cx, &is_proven, Context::is_given_up);
         }
         let expected = find_expected(recovering);
         let work = homeless
@@ -126,7 +128,23 @@ impl HomeFinder {
             }
         }
         (cx.members.lacks_room, cx.members.kept_room) = (lacks_room, kept_room);
+        if rehomings.is_empty() {
+            self.review_preloads(cx, is_proven);
+        }
         rehomings
+    }
+
+    /// Has the shards read whose holders have all been away for as long as a machine may be silent.
+    fn review_preloads(&mut self, cx: &mut Context, is_proven: impl Fn(WorkspaceId) -> bool) {
+        if self.preloads.is_empty() && cx.ledger.absences.is_empty() {
+            return;
+        }
+        let absent =
+            find_homeless(cx, is_proven, |cx, task, _| cx.absence(task) >= Some(cx.settings.silence));
+        let cluster =
+            cx.leaving_room_in_recovery(cx.staying_cluster(), &absent.iter().map(|it| it.id.0).collect());
+        let wanted = self.preloads.choose(cx, &absent, cluster);
+        self.preloads.review(cx, wanted);
     }
 
     /// Rule: a workspace's shards are placed all together or not at all. Some of them could otherwise take the room that the
@@ -146,7 +164,7 @@ impl HomeFinder {
         [&mut returning, &mut others].into_iter().for_each(|all| all.retain(|it| it.is_allowed_in(&cluster)));
         let unsettled: BTreeSet<_> = others.iter().map(|it| it.id.0).collect();
         let mut placement = Placement::default();
-        placement.placed = match pack(&others, &mut cluster) {
+        placement.placed = match pack_preferring(&others, &self.preloads.tasks(), &mut cluster) {
             Ok(homes) => others.into_iter().zip(homes).collect(),
             Err(_) => {
                 let layout = FormerLayout::find(cx, &others, &cluster);
@@ -318,7 +336,11 @@ pub fn awaited_machines(cx: &Context) -> BTreeSet<MachineId> {
 }
 
 /// The variables that need homes and may be given them now, in the order of their workspaces.
-fn find_homeless(cx: &Context, is_proven: impl Fn(WorkspaceId) -> bool) -> Vec<Homeless<'_>> {
+fn find_homeless(
+    cx: &Context,
+    is_proven: impl Fn(WorkspaceId) -> bool,
+    is_given_up: fn(&Context, TaskId, bool) -> bool,
+) -> Vec<Homeless<'_>> {
     let mut homeless = Vec::new();
     // A rollback would end the doubt before the log had been compared with the store.
     let states = cx.ledger.workspaces.iter().filter(|(_, state)| cx.fence.is_checked() || !state.is_doubted);
@@ -332,7 +354,7 @@ fn find_homeless(cx: &Context, is_proven: impl Fn(WorkspaceId) -> bool) -> Vec<H
                 |index| !needs_no_store && is_irreplaceable(state, ShardId { variable: id, index });
             let may_return = |task| !matches!(cx.outage(task), Some(Outage::Gone));
             let stays = |shard| {
-                entry.holders(shard).any(|task| !cx.is_given_up(task, is_painless))
+                entry.holders(shard).any(|task| !is_given_up(cx, task, is_painless))
                     || entry.holders(shard).any(may_return) && is_needed(shard)
             };
             let kept: Vec<_> = entry.shards().map(|(shard, home)| stays(shard).then_some(home)).collect();

@@ -3,6 +3,7 @@
 use stepwise_program::Placer;
 use stepwise_protocol::Generation;
 use stepwise_protocol::client::{CompiledId, Error, Reply, Request};
+use stepwise_protocol::control::Chore;
 use stepwise_tensor::Tensor;
 
 use super::world::{Agent, Client, PARAMETER, World, adding_with_copies, seconds};
@@ -87,4 +88,43 @@ fn a_home_that_cannot_be_loaded_again_fails_no_step_beside_a_sound_standby() {
     assert!(!world.loads.as_ref().unwrap().is_empty());
     world.release_loads();
     world.wait(&client, call).unwrap();
+}
+
+#[test]
+fn a_shard_is_read_during_its_grace_where_it_would_go_and_nothing_is_undone_until_that_ends() {
+    for comes_back in [false, true] {
+        let (mut world, mut client) = three_holders();
+        world.settings.least_preloaded_bytes = 0;
+        world.elect();
+        world.reconnect(&mut client);
+        train(&mut world, &mut client, "v", 1);
+        world.call(&mut client, Request::Save).unwrap();
+        world.run(&mut client, "unsaved").unwrap();
+        let home = |world: &World| -> usize {
+            world.ledger.copies().next().unwrap().holders[0].0["machine-".len()..].parse().unwrap()
+        };
+        let lost = home(&world);
+        world.disconnect(lost);
+        world.pass(seconds(10));
+        let (heir, preload) = world.preloads[0].clone();
+        let Chore::Preload(recipe) = preload.chore else { panic!("{preload:?}") };
+        // It would otherwise be the better place.
+        world.agents.push(Agent::default());
+        world.join(4);
+        world.pass(world.settings.shard_grace - seconds(20));
+        assert_eq!((world.preloads.len(), home(&world)), (1, lost));
+        if comes_back {
+            world.join(lost);
+        }
+        world.pass(seconds(20));
+        if comes_back {
+            assert_eq!((world.preloads[1].0, &world.preloads[1].1.chore), (heir, &Chore::CancelPreload));
+            assert_eq!(world.run(&mut client, "next"), Ok(3));
+        } else {
+            assert_eq!((world.preloads.len(), home(&world)), (1, heir));
+            let load = world.chores.iter().rfind(|it| it.shard == preload.shard).unwrap();
+            assert_eq!(load.chore, Chore::Load(recipe));
+            assert!(matches!(world.run(&mut client, "next"), Err(Error::StepsLost(_))));
+        }
+    }
 }

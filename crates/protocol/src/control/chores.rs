@@ -63,6 +63,11 @@ pub enum Chore {
     ShareStore(StoreShare),
     /// Like `Read`, but the rows stay in the agent's depot.
     Deposit(Rows),
+    /// Makes the shard's rows, and keeps them for a `Load` of the very same recipe, which goes on from where this has got to. The task
+    /// drops them if it loses its leader, or needs their memory.
+    Preload(Recipe),
+    /// Drops those rows. It is not answered.
+    CancelPreload,
 }
 
 /// How much of the store one task or agent may use for a workspace, while other users want it too.

@@ -56,6 +56,8 @@ pub enum Command {
     Remember(Box<Memo>),
     /// Gives a chore to a task. Answered by [`Report::Chore`](super::Report::Chore), unless the task dies first.
     Chore(ChoreOrder),
+    /// The same, for a preload or its cancellation. An older agent skips this, and would drop its connection at an unknown chore.
+    Preload(ChoreOrder),
     /// Take a client's pieces for this upload, and put them in the store.
     GrantUpload(UploadGrant),
     /// Take no more.

@@ -320,7 +320,7 @@ impl Agent {
                     self.drop_passed_steps();
                 }
             }
-            Command::Chore(order) => {
+            Command::Chore(order) | Command::Preload(order) => {
                 let order = self.depot.note_order(order);
                 self.outputs.push(AgentOutput::Task(order.task, ToTask::Chore(order.into())))
             }

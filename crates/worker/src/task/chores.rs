@@ -101,6 +101,8 @@ enum Work {
 enum Destination {
     InUse,
     Successor,
+    /// It stays in the queue, even once it has all its rows, until a load takes it over.
+    Preload,
 }
 
 struct Job {
@@ -120,6 +122,10 @@ struct Job {
 impl Job {
     fn is_load(&self) -> bool {
         matches!(self.work, Work::Load(_, Destination::InUse))
+    }
+
+    fn preload(&self) -> Option<&Load> {
+        if let Work::Load(load, Destination::Preload) = &self.work { Some(load) } else { None }
     }
 
     fn is_save(&self) -> bool {
@@ -269,18 +275,24 @@ impl Chores {
     /// What the preloads take, with those that are still being made.
     pub(super) fn preloaded_bytes(&self) -> usize {
         let unfinished = self.jobs.iter().filter_map(|job| job.import()?.preload());
-        unfinished.chain(self.preloads.values().map(|load| &**load)).map(Load::bytes).sum()
+        let of_lost_shards = self.jobs.iter().filter_map(Job::preload).filter(|load| !load.is_on_disk());
+        unfinished
+            .chain(of_lost_shards)
+            .chain(self.preloads.values().map(|load| &**load))
+            .map(Load::bytes)
+            .sum()
     }
 
     /// What the shards take that are being loaded, or have been and are not in use yet.
     pub(super) fn coming_bytes(&self) -> usize {
-        let loads =
-            self.jobs.iter().map(|job| if let Work::Load(load, _) = &job.work { load.bytes() } else { 0 });
+        let jobs = self.jobs.iter().filter(|job| job.preload().is_none());
+        let loads = jobs.map(|job| if let Work::Load(load, _) = &job.work { load.bytes() } else { 0 });
         loads.chain(self.successors.values().map(|shard| shard.value().memory_bytes())).sum()
     }
 
     pub(super) fn drop_preloads(&mut self) {
         self.preloads.clear();
+        self.jobs.retain(|job| job.preload().is_none_or(Load::is_on_disk));
         for job in &mut self.jobs {
             if let Work::Import(import) = &mut job.work {
                 import.take_preload();
@@ -298,6 +310,21 @@ impl Chores {
         let preload = self.preloads.extract_if(.., |_, load| load.follows(&recipe)).next();
         Probe::ForkUsedPreload.hit_if(preload.is_some());
         preload.map_or_else(|| Load::of_shard(recipe, shard, housing), |(_, load)| Ok(*load))
+    }
+
+    /// Makes a shard's preload into its load at this version, if it follows the recipe, and otherwise drops it.
+    fn take_over_preload(&mut self, shard: (WorkspaceId, ShardId), version: Version, recipe: &Recipe) {
+        self.jobs.retain_mut(|job| match &mut job.work {
+            Work::Load(load, destination @ Destination::Preload) if job.shard == shard => {
+                (*destination, job.version, job.chores) = (Destination::InUse, version, Vec::new());
+                Probe::LoadUsedPreload.hit_if(load.follows(recipe))
+            }
+            _ => true,
+        });
+    }
+
+    fn cancel_preload(&mut self, shard: (WorkspaceId, ShardId)) {
+        self.jobs.retain(|job| job.shard != shard || job.preload().is_none());
     }
 
     /// `room` is what a new preload may take.
@@ -342,7 +369,13 @@ impl Chores {
             Chore::Load(_) if shards.get(&key).is_some_and(|held| held.head() >= version) => {
                 return answer(&[id], &Ok(ChoreOutput::Loaded), outputs);
             }
+            Chore::CancelPreload => return self.cancel_preload(key),
+            Chore::Preload(recipe) => {
+                self.cancel_preload(key);
+                Load::of_shard(recipe, key, housing).map(|load| Work::Load(load, Destination::Preload))
+            }
             Chore::Load(recipe) => {
+                self.take_over_preload(key, version, &recipe);
                 let is_same = |job: &Job| job.is_load() && (job.shard, job.version) == (key, version);
                 // The same value may have been saved again since, and its old parts removed.
                 let is_stale = |job: &Job| matches!(&job.work, Work::Load(load, _) if !load.follows(&recipe));
@@ -709,6 +742,9 @@ impl Chores {
             Work::Save(save) => {
                 save.advance(*number, shards.get_mut(shard), *version, &mut self.spare_buffers, outputs)
             }
+            Work::Load(load, Destination::Preload) => {
+                load.lay_slice(*number, outputs).map_ok(|()| ChoreOutput::Loaded)
+            }
             Work::Load(load, destination) => load.advance(*number, *version, outputs).map_ok(|loaded| {
                 let shards = if *destination == Destination::InUse { shards } else { &mut self.successors };
                 if shards.get(shard).is_none_or(|held| held.head() < *version) {
@@ -748,6 +784,9 @@ impl Chores {
         };
         answer(&std::mem::take(chores), &outcome, outputs);
         let job = &self.jobs[position];
+        if job.preload().is_some() && matches!(outcome, Ok(_) | Err(ChoreError::Store(_))) {
+            return None;
+        }
         if outcome == Err(ChoreError::Crowded) {
             // Nothing has failed. The import keeps what it has, until it is asked for again.
             return None;

@@ -251,6 +251,10 @@ impl Load {
         self.value.memory_bytes()
     }
 
+    pub(super) fn is_on_disk(&self) -> bool {
+        self.value.is_on_disk()
+    }
+
     /// The position of the first of the `count` parts that is not to be asked for yet.
     fn read_ahead_until(&self, count: usize) -> usize {
         let (mut room, fewest) = self.ahead;

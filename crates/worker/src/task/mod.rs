@@ -487,7 +487,8 @@ impl Task {
     fn begin_chore(&mut self, order: ChoreOrder) {
         let shard = (order.workspace, order.shard);
         self.expect_store(order.store);
-        let may_preload = matches!(&order.chore, Chore::Import(order) if order.preloaded_rows().is_some());
+        let may_preload = matches!(order.chore, Chore::Preload(_))
+            || matches!(&order.chore, Chore::Import(order) if order.preloaded_rows().is_some());
         let room =
             may_preload.then(|| self.room_for_preloads().saturating_sub(self.chores.preloaded_bytes()));
         let room = room.unwrap_or(0);

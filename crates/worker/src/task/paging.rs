@@ -52,11 +52,15 @@ impl Paging {
     /// Where the shard that a chore makes is to keep its rows, if not in memory. A sparse one stores few, and always has them there.
     pub(super) fn volume_for(&self, chore: &Chore, whole_bytes: usize) -> Option<&Volume> {
         let (dtype, shape) = match chore {
-            Chore::Load(recipe) | Chore::LoadSuccessor(recipe) if recipe.is_elastic => {
+            Chore::Load(recipe) | Chore::LoadSuccessor(recipe) | Chore::Preload(recipe)
+                if recipe.is_elastic =>
+            {
                 return Some(&self.volume);
             }
             Chore::Copy(pass) if pass.elastic.is_some() => return Some(&self.volume),
-            Chore::Load(recipe) | Chore::LoadSuccessor(recipe) if !recipe.is_sparse => {
+            Chore::Load(recipe) | Chore::LoadSuccessor(recipe) | Chore::Preload(recipe)
+                if !recipe.is_sparse =>
+            {
                 (recipe.dtype, shape_of(recipe))
             }
             Chore::Copy(pass) if !pass.is_sparse => (pass.dtype, pass.shape.clone()),

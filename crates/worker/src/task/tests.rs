@@ -14,13 +14,17 @@ const ROWS: usize = 20;
 
 /// Each row is a part, and holds its id plus the number of the save.
 fn ask_to_load(task: &mut Task, save: u64) {
+    ask_for(task, Chore::Load, save);
+}
+
+fn ask_for(task: &mut Task, kind: fn(Recipe) -> Chore, save: u64) {
     let part = |row| Part { path: format!("{save}-{row}"), span: row..row + 1, bytes: 8, checksum: save };
     let (source, implicit, saved) = (
         Source { init: stepwise_graph::Initializer::Value(Tensor::scalar(0i64)), parts: Vec::new() },
         Vec::new(),
         (0..ROWS).map(part).collect(),
     );
-    let chore = Chore::Load(Recipe {
+    let chore = kind(Recipe {
         dtype: DType::I64,
         shape: vec![ROWS],
         rows: 0..ROWS,
@@ -102,6 +106,32 @@ fn interrupted(by_the_store: bool) -> Task {
     enter(&mut task, 2, VERSION);
     assert_eq!(serve(&mut task, ROWS, 100), (0, None), "it goes on before it has its turn");
     task
+}
+
+#[test]
+fn a_load_goes_on_from_a_preload_of_the_very_same_parts() {
+    // How far the store lets the preload get, what happens then, the save that is loaded, and how many parts that has to read.
+    let cases: [(_, fn(&mut Task), _, _); 6] = [
+        (ROWS, |_| {}, 0, 0),
+        (ROWS / 2, |_| {}, 0, ROWS / 2),
+        (ROWS, |task| enter(task, 1, Version::default()), 0, 0),
+        (ROWS, |_| {}, 7, ROWS),
+        (ROWS, |task| task.handle(ToTask::Reset), 0, ROWS),
+        (ROWS, |task| ask_for(task, |_| Chore::CancelPreload, 0), 0, ROWS),
+    ];
+    for (end, meanwhile, save, parts) in cases {
+        let mut task = Task::default();
+        ask_for(&mut task, Chore::Preload, 0);
+        assert_eq!(serve(&mut task, end, 100).0, end);
+        assert!(task.shards.is_empty() && !task.has_chores());
+        meanwhile(&mut task);
+        enter(&mut task, 2, VERSION);
+        ask_to_load(&mut task, save);
+        assert_eq!(serve(&mut task, ROWS, 100), (parts, Some(Ok(ChoreOutput::Loaded))));
+        let rows = task.shards[&(WORKSPACE, SHARD)].read(VERSION).unwrap();
+        assert_eq!(rows.values::<i64>(), Vec::from_iter((0..ROWS as i64).map(|row| row + save as i64)));
+        assert!(task.chores.is_empty());
+    }
 }
 
 #[test]

@@ -186,6 +186,7 @@ impl Scenario {
                 least_gain_percent: random.one_of([-100, -100, 12]),
                 // Shards are tiny here, and would otherwise always be saved whole and at once.
                 least_compaction_bytes: 0,
+                least_preloaded_bytes: 0,
                 first_stage_bytes: 64,
                 ..Settings::default()
             }),

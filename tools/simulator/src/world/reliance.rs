@@ -104,7 +104,7 @@ impl Reliance {
         let workspace = match command {
             Command::Install(install) => install.workspace,
             Command::Launch(launch, _) => launch.key.workspace,
-            Command::Chore(order) => order.workspace,
+            Command::Chore(order) | Command::Preload(order) => order.workspace,
             Command::Witness(workspace, _) => *workspace,
             _ => return,
         };

@@ -99,10 +99,13 @@ impl Signal {
                 Command::Launch(..) => Some(Cue::Launch),
                 Command::Install(_) => Some(Cue::Install),
                 Command::Enter(_) | Command::Abort(_) => Some(Cue::NewEpoch),
-                Command::Chore(order) => Some(match order.chore {
-                    Chore::Load(_) | Chore::LoadSuccessor(_) | Chore::Import(_) | Chore::CancelImport(_) => {
-                        Cue::Load
-                    }
+                Command::Chore(order) | Command::Preload(order) => Some(match order.chore {
+                    Chore::Load(_)
+                    | Chore::LoadSuccessor(_)
+                    | Chore::Preload(_)
+                    | Chore::CancelPreload
+                    | Chore::Import(_)
+                    | Chore::CancelImport(_) => Cue::Load,
                     Chore::Save(_) | Chore::CancelSave | Chore::Verify(_) | Chore::ShareStore(_) => Cue::Save,
                     Chore::Copy(Pass { is_last: false, .. }) => Cue::Copy,
                     Chore::Copy(_) | Chore::CloseStream(_) => Cue::Seal,

@@ -235,6 +235,7 @@ impl World {
                 None => self.queue_staged(&launch),
             },
             Command::Ready => self.agents[machine].is_ready = true,
+            Command::Preload(order) => self.preloads.push((machine, order)),
             Command::Shutdown => self.agents[machine].is_released = true,
             Command::Chore(order) => match (&mut self.saves, &mut self.loads, &order.chore) {
                 (Some(held), _, Chore::Save { .. })
@@ -315,6 +316,7 @@ impl World {
                 let part = self.write_part(order.prefix + "0", order.rows, 1000);
                 Ok(ChoreOutput::Imported { parts: vec![part], stamp: None })
             }
+            Chore::Preload(_) | Chore::CancelPreload => unreachable!("it has a command of its own"),
             Chore::CancelImport(_) | Chore::CloseStream(_) | Chore::CancelSave | Chore::ShareStore(_) => {
                 return;
             }

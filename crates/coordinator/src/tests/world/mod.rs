@@ -150,6 +150,8 @@ pub struct World {
     /// Whether the pass that would seal a new copy fails.
     pub fails_last_passes: bool,
     pub chores: Vec<ChoreOrder>,
+    /// The preloads and their cancellations, with their machines.
+    pub preloads: Vec<(usize, ChoreOrder)>,
     /// Every record that the log has taken at once.
     pub records: Vec<Record>,
     /// The connections that the leader has hung up on, which ends their calls.
@@ -257,6 +259,7 @@ impl World {
             holds_copies: false,
             fails_last_passes: false,
             chores: Vec::new(),
+            preloads: Vec::new(),
             records: Vec::new(),
             closed: Vec::new(),
             largest_reply_bytes: 0,
