@@ -24,8 +24,12 @@ use stepwise_shard::{Disk, File, Request};
 const PAGE_BYTES: usize = 4096;
 /// How many transfers a task has at its disk at once.
 const DEPTH: usize = 128;
-/// The largest of them. The kernel joins those that follow each other.
+/// The size of most of them, at most.
 const TRANSFER_BYTES: usize = 16 << 10;
+/// So many more may be as large as this, for loads and saves. Each transfer costs the kernel as much as copying 100 KB.
+const LARGE_TRANSFERS: usize = 8;
+const LARGE_TRANSFER_BYTES: usize = 256 << 10;
+const SLOTS: usize = DEPTH + LARGE_TRANSFERS;
 /// A file grows by a sixteenth of its size at a time, or by this much if that is more.
 const LEAST_GROWTH_BYTES: u64 = 4 << 20;
 /// Rows take up to this many times their size on disk, with their checksums and the garbage among them.
@@ -242,11 +246,30 @@ struct Engine {
     context: libc::c_ulong,
     buffer: memmap2::MmapMut,
     slots: Vec<Slot>,
-    free: Vec<usize>,
+    /// The small slots, and the large.
+    free: [Vec<usize>; 2],
     jobs: FxHashMap<usize, Job>,
     last_job: usize,
     /// The jobs that have more to ask: those that are waited for, and then the reads ahead.
     queues: [VecDeque<usize>; 2],
+}
+
+/// Where a slot's part of the buffer begins. The large slots come last.
+fn start_of(slot: usize) -> usize {
+    slot.min(DEPTH) * TRANSFER_BYTES + slot.saturating_sub(DEPTH) * LARGE_TRANSFER_BYTES
+}
+
+impl Job {
+    /// Whether its next spans lie close enough together to fill several small transfers.
+    fn is_dense(&self) -> bool {
+        let mut spans = self.spans.iter().rev();
+        let Some(Range { start, mut end }) = spans.next().cloned() else { return false };
+        let is_long = |end: u64| end - start >= 3 * TRANSFER_BYTES as u64;
+        while let Some(next) = spans.next().filter(|it| !is_long(end) && it.start < end + PAGE_BYTES as u64) {
+            end = end.max(next.end);
+        }
+        is_long(end)
+    }
 }
 
 /// Makes a system call again if a signal interrupts it.
@@ -264,15 +287,15 @@ impl Engine {
         let mut context: libc::c_ulong = 0;
         let place = &raw mut context;
         // SAFETY: the kernel writes only the context.
-        uninterrupted(|| unsafe { libc::syscall(libc::SYS_io_setup, DEPTH, place) })?;
+        uninterrupted(|| unsafe { libc::syscall(libc::SYS_io_setup, SLOTS, place) })?;
         let (buffer, slots) =
-            (memmap2::MmapMut::map_anon(DEPTH * TRANSFER_BYTES)?, (0..DEPTH).map(|_| Slot::default()));
+            (memmap2::MmapMut::map_anon(start_of(SLOTS))?, (0..SLOTS).map(|_| Slot::default()));
         let (jobs, last_job, queues) = Default::default();
         Ok(Self {
             context,
             buffer,
             slots: slots.collect(),
-            free: (0..DEPTH).collect(),
+            free: [0..DEPTH, DEPTH..SLOTS].map(Vec::from_iter),
             jobs,
             last_job,
             queues,
@@ -306,12 +329,13 @@ impl Engine {
     /// Fills a free slot with the next transfer, if there are both.
     fn prepare(&mut self) -> Option<libc::iocb> {
         let queue = self.queues.iter_mut().find(|queue| !queue.is_empty())?;
-        let (number, page) = (self.free.pop()?, PAGE_BYTES as u64);
-        let (slot, job) = (&mut self.slots[number], self.jobs.get_mut(&queue[0])?);
+        let (job, page) = (self.jobs.get_mut(&queue[0])?, PAGE_BYTES as u64);
+        let number = self.free[usize::from(job.is_dense())].pop()?;
+        let slot = &mut self.slots[number];
         let first = job.spans.last()?.start / page * page;
         (slot.job, slot.position, slot.pages) = (queue[0], job.asked, first..first);
         slot.pieces.clear();
-        let limit = first + TRANSFER_BYTES as u64;
+        let limit = first + (start_of(number + 1) - start_of(number)) as u64;
         while let Some(span) =
             job.spans.pop_if(|it| (first..limit.min(slot.pages.end + 2 * page)).contains(&it.start))
         {
@@ -323,7 +347,7 @@ impl Engine {
         }
         job.in_flight += 1;
         queue.pop_front_if(|_| job.spans.is_empty());
-        let bytes = &mut self.buffer[number * TRANSFER_BYTES..][..(slot.pages.end - first) as usize];
+        let bytes = &mut self.buffer[start_of(number)..][..(slot.pages.end - first) as usize];
         job.written.iter().for_each(|all| bytes.copy_from_slice(&all[slot.position..job.asked]));
         // SAFETY: it is plain numbers, of which zero is the default.
         let mut request: libc::iocb = unsafe { std::mem::zeroed() };
@@ -353,12 +377,13 @@ impl Engine {
 
     /// Waits for some of the transfers that are in flight.
     fn reap(&mut self) {
-        let mut events = [Event::default(); DEPTH];
+        let mut events = [Event::default(); SLOTS];
+        let in_flight = SLOTS - self.free.iter().map(Vec::len).sum::<usize>();
         let (least, room, no_timeout) =
-            ((DEPTH - self.free.len()).div_ceil(4), events.as_mut_ptr(), std::ptr::null::<u8>());
+            (in_flight.div_ceil(4), events.as_mut_ptr(), std::ptr::null::<u8>());
         // SAFETY: the kernel writes at most so many events.
         let count = uninterrupted(|| unsafe {
-            libc::syscall(libc::SYS_io_getevents, self.context, least, DEPTH, room, no_timeout)
+            libc::syscall(libc::SYS_io_getevents, self.context, least, SLOTS, room, no_timeout)
         });
         for &Event { slot, result, .. } in &events[..count.expect("the context and the events are sound")] {
             self.end(
@@ -383,14 +408,14 @@ impl Engine {
                     let (start, length) =
                         ((piece.start - pages.start) as usize, (piece.end - piece.start) as usize);
                     out[position..][..length]
-                        .copy_from_slice(&self.buffer[number * TRANSFER_BYTES + start..][..length]);
+                        .copy_from_slice(&self.buffer[start_of(number) + start..][..length]);
                     position += length;
                 }
             }
             _ => {}
         }
         job.in_flight -= 1;
-        self.free.push(number);
+        self.free[usize::from(number >= DEPTH)].push(number);
         if job.in_flight == 0
             && job.spans.is_empty()
             && let Some(job) = self.jobs.remove(&key)

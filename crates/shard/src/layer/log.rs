@@ -29,6 +29,10 @@ const SEGMENTS_A_BAND: usize = 128;
 const IN_FLIGHT: RangeInclusive<usize> = 2..=128;
 /// Within that, each kind may take one part in this many of the cache's memory.
 const IN_FLIGHT_SHARE: usize = 64;
+/// Full segments that follow each other in the file are written together, up to this many.
+const SEGMENTS_A_WRITE: usize = 16;
+/// There is room for at least this many such writes in flight.
+const LEAST_WRITES: usize = 4;
 /// Cleaning takes the emptiest of this many segments that are worth it.
 const CANDIDATES: usize = 8;
 /// Cleaning begins once the segments in use could hold this many hundredths of the rows that they have.
@@ -79,7 +83,7 @@ struct Segment {
 }
 
 struct Unwritten {
-    segment: u32,
+    segments: Range<u32>,
     /// None if the last try has failed.
     request: Option<Box<dyn Request>>,
 }
@@ -116,7 +120,11 @@ pub(super) struct Log {
     band_bits: u32,
     /// The segment that each band is filling.
     open: FxHashMap<usize, u32>,
+    /// Those that are full, and wait for the next to be.
+    filled: Range<u32>,
     unwritten: VecDeque<Unwritten>,
+    /// How many segments those have.
+    unwritten_segments: usize,
     cleaning: VecDeque<(u32, Box<dyn Request>)>,
     /// Where the last search for a segment to clean ended.
     hand: usize,
@@ -160,7 +168,9 @@ impl Log {
             allowed_bytes: 0,
             band_bits: Key::MOST_IDS.ilog2(),
             open: FxHashMap::default(),
+            filled: 0..0,
             unwritten: VecDeque::new(),
+            unwritten_segments: 0,
             cleaning: VecDeque::new(),
             hand: 0,
             write_error: None,
@@ -216,11 +226,30 @@ impl Log {
         if (place + 1).is_multiple_of(self.records) {
             self.open.remove(&band);
             bytes.resize(self.segment_bytes, 0);
-            let request = self.write_error.is_none().then(|| self.write(number));
-            self.unwritten.push_back(Unwritten { segment: number, request });
-            self.collect_writes(self.most_in_flight());
+            self.note_filled(number);
         }
         place
+    }
+
+    fn note_filled(&mut self, number: u32) {
+        if number != self.filled.end {
+            self.write_filled();
+            self.filled.start = number;
+        }
+        self.filled.end = number + 1;
+        if self.filled.len() >= SEGMENTS_A_WRITE.min(self.most_in_flight() / LEAST_WRITES) {
+            self.write_filled();
+        }
+    }
+
+    fn write_filled(&mut self) {
+        let segments = std::mem::take(&mut self.filled);
+        if !segments.is_empty() {
+            let request = self.write_error.is_none().then(|| self.write(segments.clone()));
+            self.unwritten_segments += segments.len();
+            self.unwritten.push_back(Unwritten { segments, request });
+            self.collect_writes(self.most_in_flight());
+        }
     }
 
     fn open_segment(&mut self) -> u32 {
@@ -240,23 +269,29 @@ impl Log {
         number
     }
 
-    fn write(&self, segment: u32) -> Box<dyn Request> {
-        let bytes = self.segments[segment as usize].bytes.clone().expect("it has not been written");
-        self.file.write(self.span(segment * self.records).start, bytes)
+    fn write(&self, segments: Range<u32>) -> Box<dyn Request> {
+        let of = |it: u32| self.segments[it as usize].bytes.as_ref().expect("it has not been written");
+        let bytes = match segments.len() {
+            1 => of(segments.start).clone(),
+            _ => Arc::new(Vec::from_iter(segments.clone().map(|it| &of(it)[..])).concat()),
+        };
+        self.file.write(self.span(segments.start * self.records).start, bytes)
+    }
+
+    fn end_first_write(&mut self) {
+        let Unwritten { segments, .. } = self.unwritten.pop_front().expect("it has just ended");
+        self.unwritten_segments -= segments.len();
+        segments.for_each(|segment| self.end_work_on(segment));
     }
 
     /// Lets go of the segments that have been written, and waits while more than `most` have not. It stops at one that has failed.
     fn collect_writes(&mut self, most: usize) {
-        while let is_behind = self.unwritten.len() > most
+        while let is_behind = self.unwritten_segments > most
             && let Some(first) = self.unwritten.front_mut()
             && let Some(request) = first.request.take_if(|it| is_behind || it.is_done())
         {
-            let segment = first.segment;
             match request.wait() {
-                Ok(_) => {
-                    self.unwritten.pop_front();
-                    self.end_work_on(segment);
-                }
+                Ok(_) => self.end_first_write(),
                 Err(error) => self.write_error = Some(error.to_string()),
             }
         }
@@ -264,6 +299,7 @@ impl Log {
 
     /// Waits until every full segment has been written.
     pub fn flush(&mut self) -> Result<()> {
+        self.write_filled();
         self.collect_writes(0);
         self.check_room()
     }
@@ -279,18 +315,17 @@ impl Log {
             return Err(TensorError::Invalid(why.into()));
         }
         while self.write_error.is_some() {
-            let Some(Unwritten { segment, request }) = self.unwritten.front_mut() else {
+            let Some(Unwritten { segments, request }) = self.unwritten.front_mut() else {
                 self.write_error = None;
                 break;
             };
-            let (segment, request) = (*segment, request.take());
-            let again = || self.write(segment).wait();
+            let (segments, request) = (segments.clone(), request.take());
+            let again = || self.write(segments).wait();
             request.and_then(|it| it.wait().ok()).map_or_else(again, Ok).map_err(|error| {
                 Probe::DiskRefusedRows.hit();
                 unusable(error)
             })?;
-            self.unwritten.pop_front();
-            self.end_work_on(segment);
+            self.end_first_write();
         }
         let has_numbers = self.segments.len() * (self.records as usize) < MOST_PLACES as usize / 4 * 3;
         has_numbers
