@@ -379,8 +379,7 @@ impl Engine {
     fn reap(&mut self) {
         let mut events = [Event::default(); SLOTS];
         let in_flight = SLOTS - self.free.iter().map(Vec::len).sum::<usize>();
-        let (least, room, no_timeout) =
-            (in_flight.div_ceil(4), events.as_mut_ptr(), std::ptr::null::<u8>());
+        let (least, room, no_timeout) = (in_flight.div_ceil(4), events.as_mut_ptr(), std::ptr::null::<u8>());
         // SAFETY: the kernel writes at most so many events.
         let count = uninterrupted(|| unsafe {
             libc::syscall(libc::SYS_io_getevents, self.context, least, SLOTS, room, no_timeout)

@@ -12,7 +12,7 @@ pub trait Disk: Send + Sync {
     fn create(&self) -> io::Result<Box<dyn File>>;
 }
 
-/// Its requests begin at once. They may end in any order, so none may overlap a write that has not ended.
+/// Its requests begin at once. They may end in any order, so a read that overlaps a write in time may give any bytes there, and no two writes may.
 pub trait File: Send {
     /// Reads spans whose starts ascend. The answer has their bytes, one after another. Other requests go before one that `is_ahead` of its need.
     fn read(&self, spans: Vec<Range<u64>>, is_ahead: bool) -> Box<dyn Request>;

@@ -200,6 +200,11 @@ impl Shard {
         }
     }
 
+    /// Begins to read these of its rows from disk, for the next [`Self::copy_range`] or [`Self::copy_listed`].
+    pub fn expect_copy(&self, ids: impl Iterator<Item = usize>) {
+        self.value.expect_copy(ids.map(|id| id - self.first_row));
+    }
+
     /// Has a write fail that would take its newest version past so much memory, if that is elastic and has no disk.
     pub fn limit_growth(&mut self, bytes: usize) {
         self.value.limit_growth(bytes);

@@ -288,6 +288,13 @@ impl Value {
         }
     }
 
+    /// The same for the next [`Self::copy`] of these rows, which leaves them there.
+    pub(super) fn expect_copy(&self, rows: impl Iterator<Item = usize>) {
+        if let Some(Layer::OnDisk(view)) = self.layer() {
+            view.expect_copy(&Vec::from_iter(rows));
+        }
+    }
+
     /// Copies a step's rows into `out`.
     #[inline]
     pub(super) fn gather(&self, rows: &[usize], out: &mut [u8]) -> Result<()> {

@@ -89,6 +89,8 @@ pub(crate) struct Cache {
     /// In the order in which they are needed. Each names the frames that it is for.
     loads: VecDeque<Read>,
     loading_frames: usize,
+    /// The first row of a save's next slice, and the read of those of its rows that are in the log. Each is named by its place.
+    next_slice: Option<(Key, Read)>,
 }
 
 impl Rows<'_> {
@@ -114,7 +116,7 @@ impl Cache {
         ensure!(width > 0, "its rows are empty");
         let (frames, log) = (Frames::new(width), Log::new(device, width)?);
         let (columns, loads) = Default::default();
-        Ok(Self { workspace, width, columns, frames, log, loads, loading_frames: 0 })
+        Ok(Self { workspace, width, columns, frames, log, loads, loading_frames: 0, next_slice: None })
     }
 
     /// How well a new shard belongs here, if it does: best beside its variable's other shards, and then beside the same ids of another.
@@ -257,6 +259,16 @@ impl Cache {
             }
         }
         self.load(own, rows, &entries, true);
+    }
+
+    /// Begins to read rows for a [`Self::copy`] that is no use by a step, and starts with the same row. They take no frames.
+    pub(super) fn expect_copy(&mut self, own: Rows, rows: &[usize]) {
+        let in_log = |(&row, entry)| match Location::of(entry) {
+            Location::Log(place) if self.log.buffered(place).is_none() => Some((place, own.key(row), place)),
+            _ => None,
+        };
+        let wanted = Vec::from_iter(rows.iter().zip(self.entries(own, rows)).filter_map(in_log));
+        self.next_slice = (!wanted.is_empty()).then(|| (own.key(rows[0]), self.log.read(wanted, false)));
     }
 
     /// Begins to read those of these rows that are in the log, with any mates that lie beside them. False if there are none.
@@ -404,6 +416,13 @@ impl Cache {
             Location::Base => unwritten.push((at, rows[at])),
         });
         own.base.maker().fill_each(&unwritten, width, out)?;
+        let is_expected =
+            |(first, _): &mut (Key, _)| !is_use && rows.first().is_some_and(|&it| own.key(it) == *first);
+        if let Some((_, read)) = self.next_slice.take_if(is_expected) {
+            self.log.finish_early_read(read, &mut wanted, |at, value| {
+                copy_row(&mut out[at as usize * width..][..width], value)
+            });
+        }
         if !wanted.is_empty() {
             self.log.finish(self.log.read(wanted, false), |at, value| {
                 value.inspect(|value| copy_row(&mut out[at as usize * width..][..width], value));

@@ -380,6 +380,27 @@ impl Log {
         }
     }
 
+    /// Waits for a read that was begun before its records were `wanted`, and gives those that it has whole. The others stay wanted.
+    ///
+    /// Any may have been overwritten since, so one that does not match its checksum is no loss.
+    pub fn finish_early_read(
+        &self,
+        read: Read,
+        wanted: &mut Vec<(u32, Key, u32)>,
+        mut take: impl FnMut(u32, &[u8]),
+    ) {
+        let bytes = read.request.wait().unwrap_or_default();
+        let mut records = read.wanted.iter().zip(bytes.chunks_exact(self.record_bytes)).peekable();
+        wanted.sort_unstable_by_key(|it| it.0);
+        wanted.retain(|&(place, key, name)| {
+            while records.next_if(|((.., read_at), _)| *read_at < place).is_some() {}
+            let seed = self.seed(place);
+            let record = records.next_if(|(asked, _)| **asked == (seed, key, place));
+            let found = record.and_then(|(_, record)| decode(seed, record)).filter(|it| it.0 == key);
+            found.map(|(_, value)| take(name, value)).is_none()
+        });
+    }
+
     /// Whether the segments that lie idle could hold so many hundredths of all its live records, and few are free.
     fn has_garbage(&self, percent: usize) -> bool {
         let idle = self.segments.len() - self.free.len() - self.busy;

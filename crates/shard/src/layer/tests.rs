@@ -456,3 +456,44 @@ fn old_versions_of_a_shard_on_disk_go_to_that_disk() {
     shard.fold(&Watermark { committed: Ticket(5), ..Watermark::default() });
     assert!(disk.bytes() < before - MANY * 32);
 }
+
+#[test]
+fn a_copy_that_was_expected_needs_no_more_reads_and_is_right_whatever_came_between() {
+    for writes in [0, 1, 40] {
+        let ((mut shard, disk, _), mut model) = (on_disk(20), in_memory());
+        let mut both = |shard: &mut Shard, ticket, rows: &[usize]| {
+            for it in [shard, &mut model] {
+                write(it, ticket, UpdateKind::ScatterAssign, rows).unwrap();
+                commit(it, ticket);
+            }
+        };
+        both(&mut shard, 1, &Vec::from_iter(0..ROWS));
+        shard.expect_copy(FIRST + 10..FIRST + 200);
+        (2..2 + writes)
+            .for_each(|at| both(&mut shard, at, &Vec::from_iter((at as usize % 3..ROWS).step_by(3))));
+        let before = disk.requests();
+        let [got, expected] = [&shard, &model].map(|it| {
+            let mut out = vec![0; 190 * 4 * WIDTH];
+            it.copy_range(version(1 + writes), FIRST + 10..FIRST + 200, &mut out).unwrap();
+            out
+        });
+        assert!(got == expected && (disk.requests() == before) == (writes == 0), "{writes}");
+    }
+}
+
+#[test]
+fn rows_that_are_loaded_in_order_go_in_few_writes_and_outlast_a_full_disk() {
+    let values = in_memory().value().to_tensor().unwrap();
+    for fault in [None, Some(DiskFault::Full)] {
+        let (shard, disk, _) = on_disk(100_000);
+        let mut value = shard.into_value();
+        disk.set_fault(fault);
+        value.put_range(0, values.bytes());
+        assert!(disk.requests() < ROWS / 4 / 8, "{}", disk.requests());
+        assert_eq!(value.to_tensor().unwrap(), values);
+        disk.set_fault(None);
+        value.prepare_to_write().unwrap();
+        value.assert_invariants();
+        assert_eq!(value.to_tensor().unwrap(), values);
+    }
+}

@@ -66,6 +66,11 @@ impl View {
         self.cache().read_ahead(self.own(), rows);
     }
 
+    /// See [`Cache::expect_copy`].
+    pub fn expect_copy(&self, rows: &[usize]) {
+        self.cache().expect_copy(self.own(), rows);
+    }
+
     /// See [`Cache::copy`].
     pub fn copy(&self, rows: &[usize], out: &mut [u8], is_use: bool) -> Result<()> {
         self.cache().copy(self.own(), rows, out, is_use)

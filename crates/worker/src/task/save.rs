@@ -247,8 +247,14 @@ impl Save {
             outputs.push(self.write(job, position));
         }
         if self.can_copy() {
-            self.copy_slice(shard.ok_or(ChoreError::Gone)?, version, spare)?;
+            let shard = shard.ok_or(ChoreError::Gone)?;
+            self.copy_slice(shard, version, spare)?;
             outputs.extend(self.finish_piece()?.map(|position| self.write(job, position)));
+            match self.runs.last().map(|run| (run.rows.start, run.is_dense, self.slice_rows(shard.value()))) {
+                Some((start, true, count)) => shard.expect_copy(start..start + count),
+                Some((start, false, count)) => shard.expect_copy(self.selection.list(start).take(count)),
+                None => {}
+            }
             return Poll::Pending;
         }
         if !self.pending.is_empty() {
@@ -273,6 +279,13 @@ impl Save {
         TaskOutput::WritePart(PartId::Job { job, position }, name, self.pending[&position].clone())
     }
 
+    /// How many rows the next slice has.
+    fn slice_rows(&self, like: &Value) -> usize {
+        let bytes = if like.is_on_disk() { SLICE_BYTES_ON_DISK } else { SLICE_BYTES };
+        let in_run = self.runs.last().map_or(0, |run| run.count);
+        bytes.div_ceil(self.row_bytes.max(8)).min(self.piece_rows - self.filled).min(in_run)
+    }
+
     fn copy_slice(
         &mut self,
         shard: &mut Shard,
@@ -284,9 +297,8 @@ impl Save {
             Some(piece) => piece,
             None => spare.take(like.dtype(), &[&[self.piece_rows], like.row_shape()].concat())?,
         };
+        let count = self.slice_rows(like);
         let run = self.runs.last_mut().expect("rows are left");
-        let bytes = if like.is_on_disk() { SLICE_BYTES_ON_DISK } else { SLICE_BYTES };
-        let count = bytes.div_ceil(self.row_bytes.max(8)).min(self.piece_rows - start).min(run.count);
         let room = &mut piece.bytes_mut()[start * self.row_bytes..][..count * self.row_bytes];
         run.rows.start = if run.is_dense {
             let rows = run.rows.start..run.rows.start + count;
