@@ -131,7 +131,7 @@ fn unreadable() -> TensorError {
 /// The most bytes of old rows that a shard with this value keeps for its restore point. Past that, so much has changed
 /// that a rollback loads the shard instead.
 fn restore_point_limit(value: &Value) -> usize {
-    let bytes = value.memory_bytes();
+    let bytes = value.allowed_bytes();
     (bytes / 8).max(if value.stays_layered() { value.size() / 2 } else { bytes / 2 }.min(1 << 20))
 }
 

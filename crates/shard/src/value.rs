@@ -160,6 +160,14 @@ impl Value {
         }
     }
 
+    /// The same, but one on disk counts what its cache has yet to fill.
+    pub(super) fn allowed_bytes(&self) -> usize {
+        match self.layer() {
+            Some(Layer::OnDisk(view)) => view.memory_bytes().max(view.allowed_bytes().min(self.size())),
+            _ => self.memory_bytes(),
+        }
+    }
+
     /// How many rows it stores, or has room kept for.
     pub fn stored(&self) -> usize {
         match self.layer() {

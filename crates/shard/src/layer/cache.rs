@@ -196,6 +196,10 @@ impl Cache {
         self.frames.all.len() * self.frames.frame_bytes() + self.overhead_bytes()
     }
 
+    pub fn allowed_bytes(&self) -> usize {
+        self.log.allowed_bytes
+    }
+
     fn overhead_bytes(&self) -> usize {
         self.columns.iter().map(|it| it.index.memory_bytes()).sum::<usize>() + self.log.memory_bytes()
     }

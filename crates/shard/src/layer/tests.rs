@@ -497,3 +497,15 @@ fn rows_that_are_loaded_in_order_go_in_few_writes_and_outlast_a_full_disk() {
         assert_eq!(value.to_tensor().unwrap(), values);
     }
 }
+
+#[test]
+fn a_shard_that_has_just_been_loaded_onto_disk_keeps_its_restore_point() {
+    let (rows, volume) = (1 << 16, Volume::new(Arc::new(FakeDisk::default())));
+    let value = Value::on_disk((&volume, Origin::default()), DType::F32, &[rows, WIDTH], None).unwrap();
+    let mut shard = Shard::loaded(FIRST, value, version(0), Bitmap::new(rows, 4 * WIDTH));
+    volume.keep_within(rows * 4 * WIDTH / 2);
+    // That is more than an eighth of what its cache has so far, and less than an eighth of what it may have.
+    write(&mut shard, 1, UpdateKind::ScatterAssign, &Vec::from_iter(0..rows / 20)).unwrap();
+    shard.fold(&Watermark { committed: Ticket(1), restore_point: Some(Ticket(0)), ..Watermark::default() });
+    assert!(shard.restore(version(0), version(2)));
+}

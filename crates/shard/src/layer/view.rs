@@ -62,6 +62,11 @@ impl View {
         self.cache().memory_bytes() / Arc::strong_count(&self.cache)
     }
 
+    /// Its share of what its cache may take.
+    pub fn allowed_bytes(&self) -> usize {
+        self.cache().allowed_bytes() / Arc::strong_count(&self.cache)
+    }
+
     pub fn read_ahead(&self, rows: &[usize]) {
         self.cache().read_ahead(self.own(), rows);
     }
