@@ -154,6 +154,10 @@ pub enum Probe {
     LaunchLeftMachineOut,
     /// A part failed for its machine's own reasons, and was left to another machine.
     BackupOutlastedFailure,
+    /// A save that was written waited for the machines that may have compared its steps.
+    SaveAwaitedHearing,
+    /// One of those did not answer in time.
+    HearingTimedOut,
     // Plans.
     /// A task was given a program that merges the ids of several sources, which is usually an agent's work.
     TaskMergesIds,

@@ -26,7 +26,7 @@ mod stutters;
 mod trials;
 mod watch;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,6 +71,8 @@ const SPEED_FOR_A_SPARE: f64 = 0.6;
 #[derive(Debug, Default)]
 pub(super) struct Health {
     pings: Pings,
+    /// The machines that are to be pinged at the next tick, unless they have been since this time.
+    asked: BTreeMap<MachineId, Duration>,
     congestion: Congestion,
     outages: Outages,
     probation: Probation<MachineId>,

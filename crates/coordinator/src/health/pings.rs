@@ -29,6 +29,8 @@ pub struct Pings {
 struct Record {
     pinged_at: Duration,
     is_unanswered: bool,
+    /// When the last ping that it has answered was sent.
+    answered_ping_at: Duration,
     /// Whether a long message shares the connection with the ping, so that its round trip shows nothing.
     is_behind_bulk: bool,
     /// When the leader last sent the machine a ping or a pong.
@@ -81,7 +83,7 @@ impl Pings {
     /// Takes in an answer, and returns its round trip if that shows anything.
     pub fn answered(&mut self, machine: MachineId, now: Duration) -> Option<Duration> {
         let record = self.machines.get_mut(&machine).filter(|record| record.is_unanswered)?;
-        record.is_unanswered = false;
+        (record.is_unanswered, record.answered_ping_at) = (false, record.pinged_at);
         record.pauses = [record.pauses[1], Duration::ZERO];
         if std::mem::take(&mut record.is_behind_bulk) {
             return None;
@@ -136,6 +138,11 @@ impl Pings {
     /// Forgets a machine whose connection has ended.
     pub fn forget(&mut self, machine: MachineId) {
         self.machines.remove(&machine);
+    }
+
+    /// Whether a machine has answered a ping that was sent after this time.
+    pub fn has_answered_since(&self, machine: MachineId, time: Duration) -> bool {
+        self.machines.get(&machine).is_some_and(|record| record.answered_ping_at > time)
     }
 
     /// When a machine was pinged, if it owes an answer.

@@ -239,6 +239,10 @@ impl Context {
             self.health.stragglers().map(|finding| finding.machine).chain(self.members.relays.watched());
         let mut watched = BTreeMap::from_iter(others.map(|machine| (machine, None)));
         watched.extend(works.iter().map(|(&machine, work)| (machine, work.overdue_since)));
+        for (machine, since) in std::mem::take(&mut self.health.asked) {
+            let due = watched.entry(machine).or_default();
+            *due = (*due).max(Some(since + Duration::from_nanos(1)));
+        }
         // A ping does not wait for the log, so it could otherwise overtake the machine's welcome.
         watched.retain(|&id, _| {
             self.members.connection(id).is_some() && self.members.machines[id.index()].has_reported
@@ -253,6 +257,20 @@ impl Context {
             }
             self.command_at_once(machine, Command::Ping);
         }
+    }
+
+    /// Says whether all of these machines that are connected have answered a ping that left after this time. The others are pinged.
+    #[must_use]
+    pub fn ask_for_answers(&mut self, machines: impl Iterator<Item = MachineId>, since: Duration) -> bool {
+        let Health { pings, asked, .. } = &mut self.health;
+        let owing = machines
+            .filter(|&it| self.members.connection(it).is_some() && !pings.has_answered_since(it, since));
+        let owing = Vec::from_iter(owing);
+        for &machine in &owing {
+            let latest = asked.entry(machine).or_default();
+            *latest = since.max(*latest);
+        }
+        owing.is_empty()
     }
 
     /// Has a machine send these many bytes back. Its next ping waits behind them.

@@ -13,9 +13,9 @@ use stepwise_ledger::manifest::Serial;
 use stepwise_ledger::saving::{Cut, SavingEdit};
 use stepwise_ledger::workspace::Metadata;
 use stepwise_program::TaskId;
-use stepwise_protocol::Ticket;
 use stepwise_protocol::client::{Checkpoint, Error, Reply, SaveProgress, SessionId};
 use stepwise_protocol::coverage::Probe;
+use stepwise_protocol::{StepNumber, Ticket};
 
 use super::places::{self, PlacedSave};
 use super::repairs::keep_dropped_variables;
@@ -72,6 +72,11 @@ impl Snapshots {
         !self.saves.queue.is_empty()
     }
 
+    /// The last step of the save that is under way.
+    pub fn next_step_to_save(&self) -> Option<StepNumber> {
+        self.saves.queue.front().map(|save| save.cut.head)
+    }
+
     pub fn save(
         &mut self,
         cx: &mut Context,
@@ -117,19 +122,20 @@ impl Snapshots {
         Ok(())
     }
 
-    /// Takes the saves as far as they can go. It stops at one that is written and whose reshard must now go on.
+    /// Takes the saves as far as they can go. It stops at one that is written and whose reshard must now go on. None is recorded that
+    /// has the step `unheard`.
     pub fn advance_saves(
         &mut self,
         cx: &mut Context,
         shards: &mut Shards,
         durability: &mut WorkspaceDurability,
-        present: &[Ticket],
+        (present, unheard): (&[Ticket], Option<StepNumber>),
         is_connected: impl Fn(SessionId, Caller) -> bool,
     ) -> Option<WrittenReshard> {
         loop {
             self.saves.skip_orphans(&is_connected);
             self.saves.catch_up(cx.metadata(self.id), cx.now);
-            let outcome = match self.write_and_check(cx, shards, durability, present)? {
+            let outcome = match self.write_and_check(cx, shards, durability, (present, unheard))? {
                 Ok(written) => match self.conclude(cx, durability, &written) {
                     Conclusion::Saved(checkpoint) => Ok(Reply::Saved(checkpoint)),
                     Conclusion::Reshard(reshard) => return Some(reshard),
@@ -253,7 +259,7 @@ impl Snapshots {
         cx: &mut Context,
         shards: &mut Shards,
         durability: &mut WorkspaceDurability,
-        present: &[Ticket],
+        (present, unheard): (&[Ticket], Option<StepNumber>),
     ) -> Option<Result<Arc<SavedState>, Error>> {
         loop {
             let save = self.saves.queue.front_mut()?;
@@ -306,6 +312,10 @@ impl Snapshots {
                     if let Some(why) = cx.audit.failure() {
                         self.saves.store.note_failure(why.into(), cx.now);
                     }
+                    return None;
+                }
+                Stage::Checking(written, _) if unheard.is_some_and(|step| step <= written.step) => {
+                    Probe::SaveAwaitedHearing.hit();
                     return None;
                 }
                 Stage::Checking(written, listing) => {

@@ -225,7 +225,7 @@ impl Steps {
         self.keys.commit(cx.state(self.id), (step.key, request_key.len()), number);
         self.crashes.forget(step.key);
         if !attempt.route.redundancy.is_empty() {
-            self.disagreements.note_commit(attempt.key, number);
+            self.disagreements.note_commit(attempt.key, number, &attempt.route);
         }
         self.committed_at = cx.now;
         self.committed_steps += 1;

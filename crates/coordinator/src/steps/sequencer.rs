@@ -103,7 +103,7 @@ impl Steps {
     }
 
     /// A pin is taken when its step is the last to have committed, so no watermark passes it before.
-    fn watermark(&self, cx: &Context, snapshots: &Snapshots) -> Watermark {
+    pub(super) fn watermark(&self, cx: &Context, snapshots: &Snapshots) -> Watermark {
         let (saving, others) = snapshots.pins_by_kind();
         let restore_point = Some(cx.state(self.id).saving.restore_point());
         Watermark { restore_point, row_pins: snapshots.row_pins(), ..self.order.watermark(others, saving) }

@@ -152,7 +152,7 @@ fn a_step_that_was_launched_without_a_machine_does_not_count_on_its_return() {
 }
 
 #[test]
-fn no_epoch_abort_or_save_waits_for_a_laggard() {
+fn no_epoch_or_abort_waits_for_a_laggard_and_a_save_only_for_a_second() {
     let mut job = Job::new();
     job.world.agents[OWN].stalled = Some(Vec::new());
     let (epoch, (call, _)) = (job.epoch(), job.launch());
@@ -168,6 +168,7 @@ fn no_epoch_abort_or_save_waits_for_a_laggard() {
     assert!(job.world.has_aborted(aborted.key) && *next.1.absent == [id(BACKUP)]);
     [spared, next].iter().for_each(|step| job.commit(step));
     let save = job.world.send(&mut job.client, Request::Save);
+    job.world.pass(seconds(1) + TICK);
     assert!(matches!(job.world.reply(&job.client, save), Some(Ok(Reply::Saved(_)))));
     job.world.wake(BACKUP);
     assert!(job.run().absent.is_empty());
@@ -272,6 +273,41 @@ fn a_disagreement_after_the_commit_stops_the_session_and_no_later_one_builds_on_
     job.world.elect();
     let mut next = job.world.client("again");
     assert_eq!(job.world.history(&mut next), ["a"]);
+}
+
+#[test]
+fn a_save_waits_for_a_disagreement_that_is_on_its_way_or_can_still_come() {
+    for (late, is_compared_yet) in [(PARAMETER, true), (OWN, false)] {
+        let mut job = Job::new();
+        job.world.call(&mut job.client, Request::Save).unwrap();
+        let doubted = job.run();
+        job.world.agents[late].stalled = Some(Vec::new());
+        let save = job.world.send(&mut job.client, Request::Save);
+        job.world.pass(millis(400));
+        assert!(job.world.reply(&job.client, save).is_none());
+        if !is_compared_yet {
+            // What it sends as it wakes is still on its way when its own answer has come.
+            job.world.wake(late);
+            job.world.pass(TICK);
+        }
+        job.disagree(doubted.key);
+        job.world.agents[late].stalled.is_some().then(|| job.world.wake(late));
+        assert!(job.world.wait(&job.client, save).is_err());
+        let mut next = job.world.client("again");
+        assert_eq!(job.world.history(&mut next), ["a"]);
+    }
+}
+
+#[test]
+fn among_prompt_machines_a_save_waits_for_a_few_ticks_however_many_steps_follow_it() {
+    let mut job = Job::new();
+    job.run();
+    let save = job.world.send(&mut job.client, Request::Save);
+    for _ in 0..4 {
+        job.run();
+        job.world.pass(TICK);
+    }
+    assert!(matches!(job.world.reply(&job.client, save), Some(Ok(Reply::Saved(_)))));
 }
 
 #[test]

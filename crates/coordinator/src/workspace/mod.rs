@@ -214,11 +214,12 @@ impl Workspace {
         self.snapshots.advance_reads(cx, &mut self.shards);
         while self.snapshots.has_saves()
             && let present = self.steps.pins_of_present(cx)
+            && let unheard = self.steps.hear_comparisons(cx, &self.shards, &self.snapshots)
             && let Some(reshard) = self.snapshots.advance_saves(
                 cx,
                 &mut self.shards,
                 &mut self.durability,
-                &present,
+                (&present, unheard),
                 |session, caller| self.steps.is_open_on(session, caller.connection),
             )
             && let Some(outcome) = self.advance_reshard(cx, reshard)
