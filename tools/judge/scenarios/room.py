@@ -74,14 +74,19 @@ def task_memory(site: Stage) -> None:
 
 
 def fill(session: sw.Session, name: str, mib: int) -> None:
-    session.compile(updates=sw.Graph().variable(name, (mib, MIB // 4)).scatter_add(np.array([0]), 1)).run()
+    """A row takes no memory until it is written."""
+    g = sw.Graph()
+    rows = g.input("rows", (None,), "int64")
+    step = session.compile(updates=g.variable(name, (mib, MIB // 4)).scatter_add(rows, 1))
+    for first in range(0, mib, 10):
+        step.run({"rows": np.arange(first, min(first + 10, mib))})
 
 
 def expect_saved(site: Stage, workspace: str, name: str) -> None:
     with site.cluster.session(workspace, user=USER) as session:
-        future = site.ask(lambda: acknowledging(session, lambda: session.read(name, [0])[0, 0]))
+        future = site.ask(lambda: acknowledging(session, lambda: (session.read(name, [0, 139]) == 1).all()))
         site.expect(
-            "saved", succeeded(future) and future.result() == 1, f"{name} of {workspace}: {outcome(future)}"
+            "saved", succeeded(future) and future.result(), f"{name} of {workspace}: {outcome(future)}"
         )
 
 
@@ -94,6 +99,8 @@ def tight_recoveries(site: Stage) -> None:
         fill(session, "small", 1)
         session.drop("saved")
         fill(session, "later", 300)
+    most = max(mib for _, role, mib in peaks(cluster.machines) if role == "task")
+    site.expect("case_was_met", most >= 300, f"its task took only {most} MiB")
     inject.kill(cluster.machines)()
     cluster.wait_until_up()
     expect_saved(site, "dropped", "saved")
