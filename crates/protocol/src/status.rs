@@ -138,6 +138,9 @@ pub struct WorkspaceStatus {
     /// The machines that keep its variables between steps, in the plans that this leader has made and that are installed.
     #[serde(default)]
     pub owners: Vec<String>,
+    /// As `backups`, for what owners and relays do for the other machines.
+    #[serde(default)]
+    pub spares: Vec<BackupStatus>,
 }
 
 /// How much of one machine's work its backups have done.
@@ -158,23 +161,26 @@ pub struct BackupStatus {
     pub from_backups: u64,
 }
 
-impl std::fmt::Display for BackupStatus {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} is backed up by {}", self.machine, self.hosts.join(" and "))?;
-        match (100 * self.transfers.saturating_sub(self.from_backups)).checked_div(self.transfers) {
-            Some(percent) => write!(f, ", and has finished {percent}% of its work itself"),
-            None => Ok(()),
-        }
-    }
-}
-
 impl BackupStatus {
-    /// A line for each of at most so many machines that have a backup now. Those that needed it most come first.
-    pub fn describe(all: &[Self], most: usize) -> Vec<String> {
+    /// A line for each of at most so many machines that have a backup now, and for as many that have a spare. Those that needed it most come first.
+    pub fn describe(backups: &[Self], spares: &[Self], most: usize) -> Vec<String> {
+        let as_backups = Self::lines(backups, most, ("is backed up by", "its work", "machines have backups"));
+        [
+            Self::lines(spares, most, ("has a spare in", "its work for others", "machines have spares")),
+            as_backups,
+        ]
+        .concat()
+    }
+
+    fn lines(all: &[Self], most: usize, (has, work, others): (&str, &str, &str)) -> Vec<String> {
+        let line = |it: &Self| {
+            let percent = (100 * it.transfers.saturating_sub(it.from_backups)).checked_div(it.transfers);
+            let share = percent.map(|percent| format!(", and has finished {percent}% of {work} itself"));
+            format!("{} {has} {}{}", it.machine, it.hosts.join(" and "), share.unwrap_or_default())
+        };
         let mut covered = Vec::from_iter(all.iter().filter(|it| !it.hosts.is_empty()));
         covered.sort_by_key(|it| std::cmp::Reverse((1000 * it.from_backups).checked_div(it.transfers)));
-        let rest =
-            (covered.len() > most).then(|| format!("{} more machines have backups", covered.len() - most));
-        covered.into_iter().take(most).map(ToString::to_string).chain(rest).collect()
+        let rest = (covered.len() > most).then(|| format!("{} more {others}", covered.len() - most));
+        covered.into_iter().take(most).map(line).chain(rest).collect()
     }
 }

@@ -53,13 +53,16 @@ impl ShowStatus {
 }
 
 /// A workspace's owners, and the machines that have backups.
-fn describe_roles(WorkspaceStatus { name, owners, backups, .. }: &WorkspaceStatus, all: bool) -> String {
+fn describe_roles(
+    WorkspaceStatus { name, owners, backups, spares, .. }: &WorkspaceStatus,
+    all: bool,
+) -> String {
     let owners = match owners.len() {
         0 => None,
         many if many > LISTED && !all => Some(format!("{many} machines are owners")),
         _ => Some(format!("its owners are {}", owners.join(", "))),
     };
-    let backups = BackupStatus::describe(backups, if all { usize::MAX } else { BACKUPS_LISTED });
+    let backups = BackupStatus::describe(backups, spares, if all { usize::MAX } else { BACKUPS_LISTED });
     owners.into_iter().chain(backups).map(|line| format!("{name}: {line}\n")).collect()
 }
 

@@ -105,6 +105,8 @@ impl Coordinator {
                 .unwrap_or(0);
             let routes = || self.workspaces[id].plans().installed().map(|plan| plan.route);
             let owners = BTreeSet::from_iter(routes().flat_map(|route| &route.owners));
+            let present = routes().flat_map(|route| route.redundancy.backups());
+            let [backups, spares] = self.workspaces[id].monitor().backups(&self.cx, present);
             WorkspaceStatus {
                 name: metadata.name.clone(),
                 owner: metadata.owner.clone().unwrap_or_default(),
@@ -122,9 +124,8 @@ impl Coordinator {
                 is_checkpoint_damaged: metadata
                     .base()
                     .is_some_and(|base| state.saving.damage_in(base).is_some()),
-                backups: self.workspaces[id]
-                    .monitor()
-                    .backups(&self.cx, routes().flat_map(|it| it.redundancy.backups())),
+                backups,
+                spares,
                 owners: owners
                     .into_iter()
                     .map(|it| self.cx.ledger.machines[it.index()].name.clone())

@@ -81,19 +81,21 @@ impl Monitor {
         }
     }
 
-    /// The machines that have had backups, and those that have them now. `present` gives each of the latter with one of its backups.
+    /// The machines that have had backups, and those that have had spares. `present` gives each part that has either now, with one of them.
     pub fn backups(
         &self,
         cx: &Context,
         present: impl Iterator<Item = (MachineId, MachineId)>,
-    ) -> Vec<BackupStatus> {
+    ) -> [Vec<BackupStatus>; 2] {
         let name = |id: MachineId| Some(cx.ledger.machines.get(id.index())?.name.clone());
         let mut backups = self.backups.clone();
         for (part, host) in BTreeSet::from_iter(present) {
             backups.entry(part).or_default().hosts.extend(name(host));
         }
-        let named = |(part, status)| Some(BackupStatus { machine: name(part)?, ..status });
-        backups.into_iter().filter_map(named).collect()
+        let named =
+            |(part, status): (MachineId, _)| Some(BackupStatus { machine: name(part.home())?, ..status });
+        let spares = backups.split_off(&MachineId(0).post());
+        [backups, spares].map(|all| all.into_iter().filter_map(named).collect())
     }
 
     pub fn note_failure(&mut self, error: &GraphError) {

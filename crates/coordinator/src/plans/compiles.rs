@@ -319,7 +319,8 @@ impl Plans {
             .and_then(PlanEntry::explain)
             .ok_or_else(|| Error::Invalid("the step has no plan just now".into()))?;
         let backups = entry.and_then(PlanEntry::route).into_iter().flat_map(|it| it.redundancy.backups());
-        let lines = BackupStatus::describe(&monitor.backups(cx, backups), BACKUPS_LISTED);
+        let [backups, spares] = monitor.backups(cx, backups);
+        let lines = BackupStatus::describe(&backups, &spares, BACKUPS_LISTED);
         explanation.text.extend(lines.into_iter().map(|line| format!("\n{line}.")));
         cx.out.reply(caller, Ok(Reply::Compiled(explanation)));
         Ok(())

@@ -212,7 +212,7 @@ impl PlanEntry {
 }
 
 /// The machines that keep something between steps, for their own parts or for their posts, and that have no shard.
-fn owners(plan: &Plan) -> Vec<MachineId> {
+pub(super) fn owners(plan: &Plan) -> Vec<MachineId> {
     let does = |(machine, part): (&MachineId, &Arc<MachinePlan>), is_it: fn(&Action) -> bool| {
         let parts = part.repeats.guests.get(&machine.post()).into_iter().chain([&**part]);
         let mut programs = parts.flat_map(|part| part.tasks.values().chain([&part.agent]));

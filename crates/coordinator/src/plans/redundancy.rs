@@ -53,7 +53,7 @@ impl Redundancy {
         self.hosts.is_empty()
     }
 
-    /// Each machine that has a backup, with each of those.
+    /// Each part that has a backup, with each of its hosts but its home.
     pub fn backups(&self) -> impl Iterator<Item = (MachineId, MachineId)> {
         self.hosts.iter().flat_map(|(&part, hosts)| hosts[1..].iter().map(move |&host| (part, host)))
     }

@@ -26,9 +26,12 @@ function busy({ busy: share, times_median: times }) {
 }
 
 function role({ name }) {
-  const backup = roles?.backups.find((it) => it.machine === name && it.hosts.length);
-  const itself = backup?.transfers && `finished ${percent(1 - backup.from_backups / backup.transfers)} of its work itself`;
-  const facts = [roles?.owners.includes(name) && "an owner", backup && `backed up by ${backup.hosts.join(" and ")}`, itself];
+  const cover = (all, has) => {
+    const it = all?.find(({ machine, hosts }) => machine === name && hosts.length);
+    const itself = it?.transfers ? ` (${percent(1 - it.from_backups / it.transfers)} finished itself)` : "";
+    return it && `${has} ${it.hosts.join(" and ")}${itself}`;
+  };
+  const facts = [roles?.owners.includes(name) && "an owner", cover(roles?.spares, "with a spare in"), cover(roles?.backups, "backed up by")];
   return facts.filter(Boolean).map((fact) => `, ${fact}`).join("");
 }
 
