@@ -1,7 +1,10 @@
 """Steps go on while a machine with replicas is frozen, and give the bits that they would have."""
 
 import collections
+import contextlib
 import signal
+import threading
+import time
 
 import pytest
 import signals
@@ -68,5 +71,52 @@ def test_each_machine_is_frozen_in_turn_and_training_equals_the_serial_run(form,
         trained = state(session)
     with sw.serial() as serial:
         step = ranker(serial, replicas)
+        assert list(map(bits, losses)) == [bits(step.run().value) for _ in losses]
+        assert trained == state(serial)
+
+
+@contextlib.contextmanager
+def stalling(pid):
+    """Stops a process for three quarters of the time, in spells too short to make it a straggler."""
+    done = threading.Event()
+
+    def stall():
+        while not done.wait(0.002):
+            signals.send(pid, signal.SIGSTOP)
+            time.sleep(0.006)
+            signals.send(pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=stall)
+    thread.start()
+    try:
+        yield
+    finally:
+        done.set()
+        thread.join()
+
+
+@pytest.mark.parametrize(("role", "cover"), [("owner", "none"), ("owner", "backups"), ("holder", "none")])
+def test_a_machine_that_steps_keep_waiting_for_loses_its_role(role, cover):
+    with sw.local(4, COMPUTE_MACHINES, machines=4 + COMPUTE_MACHINES) as cluster:
+        session = cluster.session("w")
+        step = ranker(session, COMPUTE_MACHINES, placer=sw.Exchange(form="flat", owners=3, cover=cover))
+        running, losses = collections.deque(step.submit() for _ in range(IN_FLIGHT)), []
+
+        def train_and_list():
+            for _ in range(STEPS_A_FREEZE):
+                running.append(step.submit())
+                losses.append(running.popleft().result().value)
+            status = cluster.status()
+            holders = [it["name"] for it in status["machines"] if any(t["shard_bytes"] for t in it["tasks"])]
+            return holders if role == "holder" else status["workspaces"][0]["owners"]
+
+        late = train_and_list()[-1]
+        [agent] = [it.pid for it in cluster.nodes() if (it.machine, it.role) == (late, "agent")]
+        with stalling(agent):
+            eventually(lambda: late not in train_and_list(), interval=0)
+        losses += [it.result().value for it in running]
+        trained = state(session)
+    with sw.serial() as serial:
+        step = ranker(serial, COMPUTE_MACHINES)
         assert list(map(bits, losses)) == [bits(step.run().value) for _ in losses]
         assert trained == state(serial)

@@ -577,6 +577,7 @@ fn health(children: &Children, mesh: &Mesh<PeerMessage>) -> Health {
         stolen_share: 0.0,
         wake_delay: Duration::ZERO,
         link_rate: None,
+        waits: Vec::new(),
         slow_link: None,
         round_trips: Vec::new(),
         delays: Vec::new(),

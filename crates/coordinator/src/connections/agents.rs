@@ -513,6 +513,7 @@ impl Context {
     fn take_figures(&mut self, id: MachineId, health: &Health, sent_at: Duration) {
         self.delays.hear(id, &health.delays, sent_at);
         self.gauges.hear(&health.round_trips);
+        self.health.note_waits(&health.waits);
         self.gauges.hear_link_rate(id, health.link_rate);
         self.note_heartbeat(id, sent_at);
         let machine = &mut self.members.machines[id.index()];

@@ -48,7 +48,7 @@ impl Context {
         let mut cluster = self.cluster();
         cluster.tasks.retain(|task| self.can_host(task.id));
         let is_late =
-            |machine| self.health.straggler(machine).is_some() || self.health.keeps_stalling(machine);
+            |machine| self.health.straggler(machine).is_some() || self.health.holds_steps_up(machine);
         cluster.tasks.iter_mut().for_each(|task| task.spare |= is_late(task.id.machine));
         cluster
     }

@@ -171,9 +171,9 @@ impl Context {
         for (machine, entry) in self.machines() {
             for (index, spec) in (0..).zip(&entry.tasks) {
                 let id = TaskId { machine, index };
-                // New shards would only have to leave a machine that keeps stalling.
+                // New shards would only have to leave a machine that holds steps up.
                 let is_held_back = reserve.contains(&machine)
-                    || self.is_for_shards(id) && self.health.keeps_stalling(machine);
+                    || self.is_for_shards(id) && self.health.holds_steps_up(machine);
                 tasks.push(Task {
                     id,
                     spec: spec.clone(),

@@ -4,13 +4,14 @@
 //! it, is *suspected*. It keeps its connection, its chores and its copies, and the suspicion ends with its answer, so a false
 //! alarm costs only a change of plan. A task that its agent has found halted is suspected by the same rule.
 //!
-//! Each machine has two `measures`, from which the planner chooses where replicas run: its lateness and its speed (`speeds`). Its lateness is that of its
-//! host's stalls, unless it is among the `stragglers`, which answer late, have tasks that stall, or have too many `outages`. No lag counts until it has
-//! cost as much as a search (`probation`), and an idle machine's link is tested before it is taken back (`link_test`).
+//! For a machine that is only late there is one account of the time that steps have lost to it (`accounts`). It is charged while the machine shows a
+//! symptom: late answers, tasks that stall, too many `outages` (`symptoms`), or a host that stalls it. Agents say how long the `waits` for it really were.
+//! From that follow its `remedies`, and the two `measures` from which the planner chooses where replicas and owners run: lateness and speed (`speeds`).
+//! An idle machine's link is tested before it is taken back (`link_test`).
 //!
-//! The rest is for shards and `links`, whose remedies end an epoch or double a machine's traffic. So the pace of the steps has the last word on them
-//! (`trials`). Steps go on without the copies on a machine that hardly runs (`stutters`), and shards leave one whose host keeps `stalling` it.
+//! A hand-over of shards, or a way round one of the `links`, doubles another machine's traffic. So the pace of the steps has the last word on those (`trials`).
 
+mod accounts;
 mod congestion;
 mod link_test;
 mod links;
@@ -18,12 +19,11 @@ mod measures;
 mod outages;
 mod penalty;
 mod pings;
-mod probation;
+mod remedies;
 mod speeds;
-mod stalling;
-mod stragglers;
-mod stutters;
+mod symptoms;
 mod trials;
+mod waits;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,25 +33,25 @@ use std::time::Duration;
 use stepwise_planner::Measure;
 use stepwise_program::MachineId;
 use stepwise_protocol::Slack;
+use stepwise_protocol::control::Wait;
 use stepwise_protocol::coverage::Probe;
 use stepwise_trace::lag::CRAWLING_LAG;
 
+pub(super) use self::accounts::cost_of_a_change;
+use self::accounts::{Accounts, Subject};
 use self::congestion::Congestion;
 use self::link_test::LinkTest;
 use self::links::{Link, Links};
 use self::outages::Outages;
 pub(super) use self::penalty::Penalty;
 use self::pings::Pings;
-use self::probation::Probation;
-pub(super) use self::probation::cost_of_a_change;
+use self::remedies::Remedies;
 use self::speeds::Speeds;
-use self::stalling::Stalling;
-use self::stragglers::Stragglers;
-pub(super) use self::stragglers::{Finding, Symptom};
-pub(super) use self::stutters::Stutter;
-use self::stutters::Stutters;
-use self::trials::{Confidence, Evidence, Subject, Trials};
+use self::symptoms::Symptom;
+pub(super) use self::symptoms::{Finding, Stutter};
+use self::trials::{Confidence, Evidence, Trials};
 pub(super) use self::trials::{MOST_LAGS_A_STEP, PaceSample};
+use self::waits::Waits;
 pub(super) use self::watch::Work;
 use crate::cluster::faults::Suspect;
 
@@ -75,16 +75,16 @@ pub(super) struct Health {
     asked: BTreeMap<MachineId, Duration>,
     congestion: Congestion,
     outages: Outages,
-    probation: Probation<MachineId>,
-    stragglers: Stragglers,
-    stalling: Stalling,
-    stutters: Stutters,
+    waits: Waits,
+    accounts: Accounts,
+    remedies: Remedies,
     link_test: Option<LinkTest>,
     links: Links,
     trials: Trials,
     speeds: Speeds,
     /// Each machine's by its id, as of the last tick.
     measures: Arc<[Measure]>,
+    waited: Vec<f64>,
     /// The machines and tasks that were silent at the last tick, whether or not they are suspected, and since when.
     silent: Vec<(Suspect, Duration)>,
     /// The same for the links whose silences had ended since the tick before.
@@ -102,7 +102,7 @@ pub(super) struct Health {
 impl Health {
     /// Why plans avoid a machine, if they do.
     pub fn straggler(&self, machine: MachineId) -> Option<&Finding> {
-        self.stragglers.get(machine)
+        self.remedies.straggler(machine).map(|it| &it.finding)
     }
 
     /// Whether a machine is neither late nor so slow that a spare should do its work.
@@ -116,7 +116,7 @@ impl Health {
     }
 
     pub fn stragglers(&self) -> impl Iterator<Item = &Finding> {
-        self.stragglers.iter()
+        self.remedies.stragglers()
     }
 
     /// Whether a straggler's shards should hand over to their standbys. `does_lag_matter` goes by the steps' present pace.
@@ -155,37 +155,37 @@ impl Health {
 
     /// Whether a machine's shards should move to others, because steps go on losing time to its lateness.
     pub fn holds_steps_up(&self, machine: MachineId) -> bool {
-        self.trials.calls_for_a_move(Subject::Machine(machine))
+        self.remedies.vacated.contains(&machine) || self.holds_steps_up_badly(machine)
     }
 
-    /// Whether they should move because its host keeps stalling it.
-    pub fn keeps_stalling(&self, machine: MachineId) -> bool {
-        self.stalling.has(machine)
+    /// Whether they lose so much that a pause to finish the move is the lesser evil.
+    pub fn holds_steps_up_badly(&self, machine: MachineId) -> bool {
+        self.trials.calls_for_a_move(Subject::Machine(machine))
     }
 
     /// Whether a late machine has steps at a small fraction of their usual pace, so that they lose little by a pause.
     pub fn has_collapsed_steps(&self, machine: MachineId) -> bool {
-        self.holds_steps_up(machine) && self.trials.has_collapsed_steps(Subject::Machine(machine))
+        self.holds_steps_up_badly(machine) && self.trials.has_collapsed_steps(Subject::Machine(machine))
     }
 
     /// Whether a machine is too slow even for standbys, which every commit waits for.
     pub fn is_crawling(&self, machine: MachineId) -> bool {
-        self.stragglers.is_crawling(machine)
+        self.remedies.straggler(machine).is_some_and(|it| it.timed_lag >= Some(CRAWLING_LAG))
     }
 
     /// Whether a machine runs so seldom that it is of no more use than a frozen one, and how well that is known.
     pub fn stutter(&self, machine: MachineId) -> Option<Stutter> {
-        self.stutters.get(machine)
+        self.remedies.straggler(machine)?.stutter()
     }
 
     /// Whether a machine has shown a sign of that just now. It may have only begun to stutter, and one that has recovered shows none.
     pub fn is_stuttering(&self, machine: MachineId, now: Duration) -> bool {
-        self.stutters.has_fresh_sign(machine, now)
+        self.remedies.straggler(machine).is_some_and(|it| it.is_stuttering(now))
     }
 
     /// How many times a machine has begun to stutter.
     pub fn stutter_spells(&self) -> u64 {
-        self.stutters.spells_begun()
+        self.remedies.stutters_begun
     }
 
     /// Each machine's lateness and speed, by its id.
@@ -193,9 +193,19 @@ impl Health {
         &self.measures
     }
 
+    /// The seconds that each step waits for a machine because its host stalls it. Unlike its lateness, that has no bound.
+    pub fn waited_for(&self, machine: MachineId) -> f64 {
+        self.waited.get(machine.index()).copied().unwrap_or(0.0)
+    }
+
     /// Takes in a machine's speed over the time `span`.
     pub fn note_speed(&mut self, machine: MachineId, speed: f64, span: Duration, now: Duration) {
         self.speeds.note(machine, speed, span, now);
+    }
+
+    /// Takes in how long one agent's steps have waited for others.
+    pub fn note_waits(&mut self, waits: &[Wait]) {
+        self.waits.hear(waits);
     }
 
     /// Notes that a long message is going to a machine or coming from it.
@@ -221,7 +231,7 @@ impl Health {
     /// flaps is among them, since a link that is very thin causes outages too.
     fn late_machines(&self, stalled: &BTreeSet<MachineId>) -> impl Iterator<Item = Evidence> {
         self.stragglers().filter_map(|&Finding { machine, symptom, .. }| {
-            let lag = self.stragglers.timed_lag(machine)?;
+            let lag = self.remedies.straggler(machine)?.timed_lag?;
             let may_be_queue = symptom == Symptom::Flapping
                 || symptom == Symptom::LateAnswers
                     && !stalled.contains(&machine)

@@ -11,6 +11,7 @@ use stepwise_program::MachineId;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::{PlanId, WorkspaceId};
 
+use super::accounts::Subject;
 use crate::planner::Fingerprint;
 
 /// How many of the newest windows of steps their usual paces are taken from.
@@ -37,14 +38,6 @@ const TIME_TO_FIND_A_MACHINE: Duration = Duration::from_secs(3);
 const TIME_TO_FIND_A_LINK: Duration = Duration::from_secs(10);
 
 type StepId = (WorkspaceId, Fingerprint);
-
-/// What is late.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Subject {
-    Machine(MachineId),
-    /// The lower end comes first.
-    Link(MachineId, MachineId),
-}
 
 /// How well it is known that lateness is not just a queue of the steps' own data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

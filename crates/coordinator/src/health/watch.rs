@@ -7,9 +7,11 @@ use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::{Command, Liveness};
 use stepwise_protocol::coverage::Probe;
 
+use super::accounts::{Subject, share_lost_to};
 use super::link_test::{LinkTest, PADDING_BYTES, RETEST_AFTER};
-use super::stragglers::{Finding, Symptom, outliers};
+use super::symptoms::{Finding, Symptom, outliers};
 use super::{FLAPS, Health, PATIENCE, PATIENCE_IN_CONGESTION};
+use crate::TICK;
 use crate::cluster::faults::{Fault, Suspect};
 use crate::cluster::members::SilentTask;
 use crate::context::Context;
@@ -77,10 +79,12 @@ impl Context {
         self.health.silent.append(&mut self.health.unheard);
         self.suspect_silent_machines(&is_held_up_by);
         self.suspect_silent_tasks(&is_held_up_by);
+        self.health.accounts.begin_tick(self.members.by_connection.len(), self.now);
+        self.health.waits.fade(TICK, |machine| works.get(&machine).map(|work| work.step));
         self.review_stragglers(&works);
-        self.review_stalling_holders(&works);
+        self.review_holders(&works);
         self.health.speeds.tick(self.now);
-        self.health.measures = self.measure_machines();
+        self.measure_machines();
     }
 
     /// All that is silent, each as the fault that it would be if it lasted.
@@ -357,18 +361,18 @@ impl Context {
             !works.get(&machine).is_some_and(|work| work.is_untimed)
                 && !step.is_some_and(|step| health.pings.is_behind_own_traffic(machine, lag, step, now))
         }));
-        health
-            .probation
-            .review(findings.iter().filter(|it| it.is_timed()).map(|it| (it.machine, it.lag)), step);
+        for &Finding { machine, lag, .. } in findings.iter().filter(|it| it.is_timed()) {
+            health.accounts.charge(Subject::Machine(machine), share_lost_to(lag, step(machine)));
+        }
         findings.retain(|it| {
             !it.is_timed()
                 || health.straggler(it.machine).is_some()
-                || health.probation.has_failed(it.machine, it.lag, connected.len())
+                || health.accounts.is_worth_avoiding(Subject::Machine(it.machine), it.lag)
         });
         let signs = findings.iter().filter_map(|finding| health.sign_of_stutter(finding)).collect();
         let has_taken_back = health.take_back_recovered(&findings, works, now)
-            | health.stragglers.review(findings, connected.len(), now);
-        health.stutters.review(signs, |machine| health.stragglers.get(machine).is_some(), now);
+            | health.remedies.avoid(findings, &mut health.accounts, connected.len(), now);
+        health.remedies.note_stutters(signs, now);
         self.find_slow_links(step);
         let late: Vec<_> = self.health.late_machines(&stalled).chain(self.health.links.slow()).collect();
         self.health.trials.review(&late, now);
@@ -384,7 +388,7 @@ impl Context {
 impl Health {
     /// Takes back the stragglers that have recovered, and says whether there were any. The link of one that answered late is tested
     /// first, unless steps are using it.
-    fn take_back_recovered(
+    pub(super) fn take_back_recovered(
         &mut self,
         findings: &[Finding],
         works: &BTreeMap<MachineId, Work>,
@@ -393,17 +397,23 @@ impl Health {
         let tested = self.link_test.as_ref().and_then(|test| Some((test.subject(), test.verdict(now)?)));
         self.link_test.take_if(|_| tested.is_some());
         let mut has_taken_back = false;
-        for Finding { machine, symptom, .. } in self.stragglers.recovered(findings, now) {
+        let has_recovered = |&&Finding { machine, .. }: &&Finding| {
+            self.accounts.has_served(Subject::Machine(machine), now)
+                && findings.iter().all(|it| it.machine != machine)
+        };
+        for Finding { machine, symptom, .. } in
+            Vec::from_iter(self.stragglers().filter(has_recovered).copied())
+        {
             let is_in_doubt = symptom == Symptom::LateAnswers
                 && !works.contains_key(&machine)
                 && tested != Some((machine, false));
             let reference = works.keys().rfind(|&&it| self.straggler(it).is_none()).filter(|_| is_in_doubt);
             if Probe::LinkProvedThin.hit_if(tested == Some((machine, true))) {
-                self.stragglers.keep_until(machine, now + RETEST_AFTER);
+                self.accounts.extend_penalty(Subject::Machine(machine), now + RETEST_AFTER);
             } else if let Some(&reference) = reference {
                 self.link_test.get_or_insert_with(|| LinkTest::new(machine, reference, now));
             } else {
-                self.stragglers.take_back(machine);
+                self.remedies.take_back(machine);
                 has_taken_back = true;
             }
         }

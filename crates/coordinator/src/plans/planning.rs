@@ -248,9 +248,7 @@ impl Plans {
         let will_ask_again =
             entry.layout.is_none() || incumbent.is_some() && cx.health.stragglers().next().is_none();
         if will_ask_again && entry.should_plan_again(cx, &plan, &planning.contention)
-            || incumbent
-                .as_ref()
-                .is_some_and(|forecast| entry.keeps_its_plan(cx, forecast, &plan.forecast, is_recast))
+            || incumbent.as_ref().is_some_and(|forecast| entry.keeps_its_plan(cx, forecast, &plan, is_recast))
             || !self.create_variables(cx, shards, budget, planning, &homes, &plan.standbys)
         {
             return None;
@@ -534,11 +532,13 @@ impl PlanEntry {
     }
 
     /// Whether the plan that it has still works, and a new one promises too little over it.
-    fn keeps_its_plan(&mut self, cx: &Context, old: &Forecast, new: &Forecast, is_recast: bool) -> bool {
+    fn keeps_its_plan(&mut self, cx: &Context, old: &Forecast, plan: &Plan, is_recast: bool) -> bool {
+        let unseen = self.route().map_or(0.0, |route| self.tuning.recasts.unseen_gain(cx, route, plan));
+        let new = &plan.forecast;
         let Some(layout) = self.layout.as_mut().filter(|layout| layout.is_usable(cx)) else { return false };
         let [before, after] = [old, new].map(|it| if is_recast { it.for_recasts } else { it.seconds });
-        let changes = self.tuning.is_worth_a_change(cx, before, after, is_recast);
-        tracing::info!(old = before, new = after, changes, is_recast, "planned a step again");
+        let changes = self.tuning.is_worth_a_change(cx, before + unseen, after, is_recast);
+        tracing::info!(old = before, new = after, unseen, changes, is_recast, "planned a step again");
         layout.plan.forecast = old.clone();
         if is_recast {
             self.tuning.recasts.end(Probe::PlanWasRecast.hit_if(changes), cx.now);

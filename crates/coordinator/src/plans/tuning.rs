@@ -174,7 +174,7 @@ impl Tuning {
 
     /// Whether the plan should follow its machines' measures now.
     pub fn wants_recast(&self, cx: &Context, placer: Placer) -> bool {
-        is_tuned(placer) && self.recasts.is_due(self.trial.is_some(), cx.now)
+        is_tuned(placer) && self.recasts.is_due(cx, self.trial.is_some())
     }
 
     pub fn is_worth_a_change(&self, cx: &Context, old: f64, new: f64, is_recast: bool) -> bool {
@@ -218,12 +218,13 @@ impl Plans {
         // A large plan's forecast can be several times too low, and its machines lag while they make their first connections. So only a
         // measured pace shows that one holds it up. For a step that seldom runs, that is the pace of the slowest beside it.
         let slowest = self.entries.values().filter_map(|it| it.tuning.usual_seconds).reduce(f64::max);
-        for (&step, PlanEntry { layout, tuning, .. }) in &mut self.entries {
+        for (&step, PlanEntry { layout, tuning, installation, .. }) in &mut self.entries {
             let is_in_use = || cx.now - tuning.pace.last_commit < IN_USE_FOR || is_awaited(step);
             match layout.as_ref().filter(|_| is_in_use()) {
                 Some(layout) => {
                     let (seconds, measured) = (tuning.expected_seconds(), tuning.usual_seconds.or(slowest));
-                    tuning.recasts.review(cx, &layout.plan, seconds, measured);
+                    let route = installation.as_ref().map(|it| &*it.route);
+                    tuning.recasts.review(cx, (&layout.plan, route), seconds, measured);
                 }
                 None => tuning.recasts.news = News::Nothing,
             }

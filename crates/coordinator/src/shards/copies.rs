@@ -254,7 +254,7 @@ impl Shards {
         if self.moves.destinations.get(&shard) == Some(&holders[0]) {
             self.moves.destinations.remove(&shard);
             self.copies.displaced.remove(&shard);
-            if Probe::ShardLeftLateMachine.hit_if(cx.health.holds_steps_up(before[0].machine)) {
+            if Probe::ShardLeftLateMachine.hit_if(cx.health.holds_steps_up_badly(before[0].machine)) {
                 cx.health.note_hand_over(before[0].machine, holders[0].machine, cx.now);
             }
         } else if self.copies.displaced.get(&shard) == Some(&holders[0]) {

@@ -50,9 +50,7 @@ impl<'a> Sites<'a> {
             is_exposed: self.is_exposed(entry, shard, task),
             is_crawling: self.cx.health.is_crawling(task.machine),
             is_evacuated: self.cx.health.is_evacuated(task.machine)
-                || (self.cx.health.holds_steps_up(task.machine)
-                    || self.cx.health.keeps_stalling(task.machine))
-                    && entry.asked.get(&shard) != Some(&task),
+                || self.cx.health.holds_steps_up(task.machine) && entry.asked.get(&shard) != Some(&task),
         };
         Layout { copies: entry.copies as usize, has_zones: self.has_zones, holders, site }
     }

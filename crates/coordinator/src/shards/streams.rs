@@ -367,7 +367,8 @@ impl Shards {
         if !self.streams.is_round_over(cx.now) {
             return None;
         }
-        let is_urgent = self.streams.foremost().all(|stream| cx.health.holds_steps_up(stream.from.machine));
+        let is_urgent =
+            self.streams.foremost().all(|stream| cx.health.holds_steps_up_badly(stream.from.machine));
         if let Phase::Copying(began, before) = self.streams.phase {
             let took = cx.now - began;
             self.streams.open.values_mut().for_each(|stream| stream.is_in_round &= stream.pass.is_none());

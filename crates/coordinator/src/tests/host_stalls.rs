@@ -1,7 +1,10 @@
 //! Hosts that stall, and when a remedy pays.
 
-use stepwise_program::Placer;
+use std::time::Duration;
+
+use stepwise_program::{MachineId, Placer};
 use stepwise_protocol::client::{CompiledId, Request};
+use stepwise_protocol::control::Wait;
 use stepwise_protocol::coverage::{Probe, take_hits};
 use stepwise_tensor::Tensor;
 
@@ -65,6 +68,64 @@ fn shards_stay_if_the_stalls_are_little_beside_the_steps_or_every_host_has_them(
     }
 }
 
+/// From now on each step waits so long for each of these machines, and not at all for the others.
+fn wait_for(job: &mut Job, late: &[usize], ms: u32) {
+    let wait = |at: usize| Wait {
+        sender: MachineId(at as u32),
+        steps: 10,
+        micros: if late.contains(&at) { 10_000 * ms } else { 0 },
+    };
+    job.world.agents[COMPUTE].waits = (0..9).map(wait).collect();
+}
+
+#[test]
+fn shards_leave_within_two_seconds_if_steps_wait_for_a_host_that_stalls_and_for_neither_alone() {
+    for (wake_micros, wait_ms, steps, leaves) in
+        [(120, 20, 40, true), (0, 20, 400, false), (1000, 0, 400, false)]
+    {
+        let (mut job, holder) = job_between_hosts(1);
+        job.world.agents[holder].wake_delay = Duration::from_micros(wake_micros);
+        wait_for(&mut job, &[holder], wait_ms);
+        job.run_calmly(steps, 50);
+        assert_eq!(holds(&job, holder), !leaves, "wakes of {wake_micros} us and waits of {wait_ms} ms");
+    }
+}
+
+#[test]
+fn two_hosts_that_stall_lose_their_shards_in_one_move_and_a_later_one_takes_the_place_of_one_that_has_recovered()
+ {
+    let (mut job, _) = job_between_hosts(1);
+    let epoch = |job: &Job| job.world.ledger.workspaces.values().next().unwrap().epoch.0;
+    for _ in 0..2 {
+        let (late, before) = (Vec::from_iter((0..9).filter(|&it| holds(&job, it)).take(2)), epoch(&job));
+        for (at, agent) in job.world.agents.iter_mut().enumerate() {
+            agent.wake_delay = millis(late.contains(&at).into());
+        }
+        wait_for(&mut job, &late, 10);
+        job.run_calmly(80, 50);
+        assert!(
+            late.len() == 2 && late.iter().all(|&it| !holds(&job, it)),
+            "{late:?}: {:?}",
+            holders(&job.world)
+        );
+        assert_eq!(epoch(&job), before + 2);
+    }
+}
+
+#[test]
+fn a_machines_lateness_follows_the_waits_for_it_within_a_second_if_its_host_stalls_at_all() {
+    for (wake_micros, lateness_ms) in [(200, 3.0..6.0), (0, 0.0..0.01)] {
+        let (mut job, holder) = job_between_hosts(1);
+        wait_for(&mut job, &[], 0);
+        job.run_calmly(100, 50);
+        job.world.agents[holder].wake_delay = Duration::from_micros(wake_micros);
+        wait_for(&mut job, &[holder], 6);
+        job.run_calmly(20, 50);
+        let lateness = job.world.coordinator.cx.health.measures()[holder].lateness;
+        assert!(lateness_ms.contains(&(1e3 * lateness)), "{lateness}");
+    }
+}
+
 fn is_any_avoided(job: &mut Job) -> bool {
     !avoided(&mut job.world, &mut job.client).is_empty()
 }
@@ -107,7 +168,7 @@ fn a_link_between_hosts_that_stall_is_not_blamed_when_the_steps_slow_down() {
         let mut job = Job::new(2, 2);
         job.run_calmly(128, 150);
         for (from, to) in [(0, 1), (1, 0)] {
-            job.world.agents[from].wake_delay = std::time::Duration::from_micros(wake_micros);
+            job.world.agents[from].wake_delay = Duration::from_micros(wake_micros);
             job.report_slow_link(from, to, false);
         }
         job.run_calmly(48, 300);

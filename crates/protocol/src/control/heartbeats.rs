@@ -89,6 +89,20 @@ pub struct Health {
     /// The bytes a second that its link has carried while steps filled it, if they have since the last heartbeat.
     #[serde(default)]
     pub link_rate: Option<f32>,
+    /// How long its steps have waited for each of their senders since then.
+    #[serde(default)]
+    pub waits: Vec<Wait>,
+}
+
+/// How much later than its like one machine's transfers have come, in so far as steps were waiting for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// The machine.
+    pub sender: MachineId,
+    /// The steps in which it was one of several senders.
+    pub steps: u32,
+    /// The time in all of those.
+    pub micros: u32,
 }
 
 /// A time for which something kept an agent waiting.

@@ -16,6 +16,35 @@ const MOST_AWAITED_PEERS: usize = 12;
 /// A few machines.
 pub type Peers = SmallVec<[MachineId; MOST_AWAITED_PEERS]>;
 
+/// Names the receives that one instruction gathers, and that should therefore come at about the same time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct FanInId {
+    /// How many the instruction gathers, and its position.
+    reader: (usize, usize),
+    /// Posts are a hop away from the others that one instruction hears from.
+    is_of_posts: bool,
+}
+
+/// For each receive of a part's program, the fan-in of the widest of its readers. `senders` is empty unless the plan has backups.
+pub(super) fn fan_in_of_each(program: &Program, (own, senders): (MachineId, &[MachineId])) -> Vec<FanInId> {
+    let (receives, mut fillers) = (program.receives() as usize, vec![None; program.slots as usize]);
+    for edge in (0..receives).filter(|&edge| senders.get(edge) != Some(&own)) {
+        program.instructions[edge].outputs.iter().for_each(|slot| fillers[slot.index()] = Some(edge));
+    }
+    let alone = |edge| FanInId {
+        reader: (0, edge),
+        is_of_posts: senders.get(edge).is_some_and(|it: &MachineId| it.is_post()),
+    };
+    let mut fan_ins = Vec::from_iter((0..receives).map(alone));
+    for (position, instruction) in program.instructions.iter().enumerate() {
+        let mut edges = Vec::from_iter(instruction.needs().filter_map(|slot| fillers[slot.index()]));
+        edges.sort_unstable();
+        edges.dedup();
+        edges.iter().for_each(|&it| fan_ins[it].reader = fan_ins[it].reader.max((edges.len(), position)));
+    }
+    fan_ins
+}
+
 /// Where a receive's last transfer came from. One that has never come is taken for the latest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Sender {

@@ -60,7 +60,7 @@ impl Agent {
                 }
                 Order::Run(seat, launch) => self.launch_guest(seat, *launch),
                 Order::Trace(trace, stand_in) => self.executor.trace_stand_in(trace, stand_in),
-                Order::Report(report) => self.outputs.push(AgentOutput::Leader(report)),
+                Order::Report(it) => self.outputs.push(AgentOutput::Leader(Report::Disagreed(it))),
             }
         }
     }

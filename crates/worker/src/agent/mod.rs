@@ -12,11 +12,12 @@ mod piggyback;
 mod relay;
 mod steps;
 mod trailing;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::NodeId;
-use stepwise_program::{MachineId, Place, Seat, TaskId};
+use stepwise_program::{Backup, MachineId, Place, Seat, TaskId};
 use stepwise_protocol::control::{
     Abort, ChoreError, ChoreOutput, Command, Host, NewEpoch, Report, RoundTrip, Welcome,
 };
@@ -77,6 +78,7 @@ pub struct Agent {
     /// The steps that the agent's own program or a guest's has yet to end, each with the last earlier one that writes any of its variables.
     running: BTreeMap<(StepKey, Seat), Option<StepKey>>,
     backups: Backups,
+    waits: waits::Waits,
     /// The plan of the last launch, and how many in a row it has had.
     streak: (PlanId, u32),
     executor: Executor,
@@ -105,6 +107,7 @@ impl Agent {
             staging,
             running: BTreeMap::new(),
             backups: Backups::default(),
+            waits: Default::default(),
             streak: Default::default(),
             executor,
             echoes,
@@ -205,6 +208,11 @@ impl Agent {
         assert!(self.executor.runs_only_live_steps(), "an agent runs a step that has ended");
     }
 
+    /// Those of all its plans.
+    pub fn backups(&self) -> impl Iterator<Item = Backup> {
+        self.parts.values().flat_map(|part| part.plan.repeats.backups.iter().copied())
+    }
+
     /// The machines that it needs links to.
     pub fn peers(&self) -> BTreeSet<MachineId> {
         self.plan_peers().into_iter().chain(self.relaying.peers()).collect()
@@ -262,7 +270,7 @@ impl Agent {
         self.relaying = Relaying::default();
         self.staging.clear();
         self.running.clear();
-        self.backups = Backups::default();
+        (self.backups, self.waits) = Default::default();
         self.depot.clear();
         self.deferred = Default::default();
         self.piggyback = Piggyback::default();

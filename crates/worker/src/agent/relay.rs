@@ -58,6 +58,7 @@ impl Agent {
         health.stalled.retain(|&peer| self.reports_link_to(peer));
         health.silences.retain(|(peer, _)| self.plans_by_peer.contains_key(peer));
         health.slow_link = self.echoes.slow_link();
+        health.waits = self.waits.take(|key| self.executor.is_live(key));
         let has_fault = !health.unreachable.is_empty()
             || !health.stalled.is_empty()
             || !health.silences.is_empty()

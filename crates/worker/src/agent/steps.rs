@@ -12,7 +12,8 @@ use stepwise_protocol::{PlanId, StepKey, WorkspaceId};
 use stepwise_tensor::{Tensor, TensorError};
 
 use super::backups::{Early, is_present};
-use super::fan_ins::{FanIns, Peers};
+use super::fan_ins::{FanIns, Peers, fan_in_of_each};
+use super::waits::Receiver;
 use super::{Agent, AgentOutput, Crowd};
 use crate::executor::{BatchRequest, Event, Shards, starts_by_itself};
 use crate::{PeerMessage, ToTask};
@@ -89,6 +90,11 @@ impl Agent {
                     plan.repeats.guests.get_mut(&part).expect("a backup has its guest").moved(part, self.id())
                 }
             };
+            // A backup is given its transfers all at once as it wakes, so it cannot tell which were late.
+            if part.home() == self.id() {
+                let fan_ins = fan_in_of_each(&plan.agent, (part, &plan.repeats.senders));
+                self.waits.install(id, seat, Receiver::new(fan_ins, &plan.repeats.senders));
+            }
             let mut tasks = Vec::new();
             for (&task, program) in &mut plan.tasks {
                 tasks.push((task, starts_by_itself(program)));
@@ -132,6 +138,7 @@ impl Agent {
     pub(super) fn uninstall(&mut self, plan: PlanId) {
         self.executor.uninstall(plan);
         self.backups.uninstall(plan);
+        self.waits.uninstall(plan);
         let Some(part) = self.take_part(plan) else { return };
         let tasks = BTreeSet::from_iter(part.seats.iter().flat_map(|it| &it.tasks).map(|&(task, _)| task));
         self.outputs
@@ -216,6 +223,9 @@ impl Agent {
             self.backups.note_arrival(host, &transfer, self.executor.now());
         }
         let edge = transfer.edge;
+        if let Some(host) = host {
+            self.waits.note_arrival(transfer.key, edge, host, self.executor.now());
+        }
         if let Some(part) = self.executor.deliver(transfer).and_then(|plan| self.parts.get_mut(&plan)) {
             let sender =
                 host.map(|host| part.plan.repeats.senders.get(edge.index()).copied().unwrap_or(host));
@@ -293,6 +303,7 @@ impl Agent {
                 Event::Send(to, transfer) => self.send(to, transfer),
                 Event::GuestEnded(key, seat, Some(failure)) => self.guest_failed(key, seat, failure),
                 Event::GuestEnded(key, seat, None) => {
+                    self.waits.note_end((key, seat), self.backups.plan_of(key), self.executor.now());
                     self.running.remove(&(key, seat));
                     self.send_what_is_no_longer_ahead();
                 }
@@ -300,6 +311,8 @@ impl Agent {
                     self.outputs.push(AgentOutput::Leader(Report::Failed(key, failure)))
                 }
                 Event::Done(key, fetches) => {
+                    let plan = self.staging.get(&key).map(|staging| staging.plan);
+                    self.waits.note_end((key, Seat::OWN), plan, self.executor.now());
                     self.running.remove(&(key, Seat::OWN));
                     self.staging.entry(key).and_modify(|staging| staging.fetches = fetches);
                     self.staged(key, Place::Agent(self.id()));

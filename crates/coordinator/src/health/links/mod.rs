@@ -8,7 +8,6 @@ use std::time::Duration;
 use stepwise_program::MachineId;
 
 use super::penalty::Penalty;
-use super::probation::Probation;
 use super::trials::Evidence;
 
 /// A link's ends, the lower first.
@@ -16,10 +15,8 @@ pub type Link = (MachineId, MachineId);
 
 #[derive(Debug, Default)]
 pub(super) struct Links {
-    /// What has been found of each slow one, and the end of its penalty. Once plans go round it, it is no longer timed.
-    slow: BTreeMap<Link, (Evidence, Duration)>,
-    probation: Probation<Link>,
-    penalties: BTreeMap<Link, Penalty>,
+    /// What has been found of each slow one. Once plans go round it, it is no longer timed.
+    slow: BTreeMap<Link, Evidence>,
     avoided: Vec<Link>,
     evacuated: Option<MachineId>,
     /// Plans go round a cut, so nothing shows that it has healed. This is when they next try the links again.
@@ -41,6 +38,6 @@ impl Links {
     }
 
     pub fn slow(&self) -> impl Iterator<Item = Evidence> {
-        self.slow.values().map(|&(evidence, _)| evidence)
+        self.slow.values().copied()
     }
 }

@@ -8,9 +8,9 @@ use stepwise_protocol::coverage::Probe;
 
 use super::Link;
 use crate::context::Context;
-use crate::health::FLAPS;
-use crate::health::probation::least_penalty;
-use crate::health::trials::{Confidence, Evidence, Subject};
+use crate::health::accounts::{Subject, share_lost_to};
+use crate::health::trials::{Confidence, Evidence};
+use crate::health::{FLAPS, Health};
 
 /// If more links than this flap, or more than this are slow, it is the whole network that does.
 const MOST_AVOIDED_LINKS: usize = 8;
@@ -45,22 +45,18 @@ impl Context {
         if found.len() > MOST_AVOIDED_LINKS {
             found.clear();
         }
-        let (links, now) = (&mut self.health.links, self.now);
-        let machines = self.members.by_connection.len();
-        let lags = found.iter().map(|(&link, evidence)| (link, evidence.lag));
-        links.probation.review(lags, |(one, other)| Some(step(one)?.max(step(other)?)));
-        links.slow.retain(|link, (_, until)| now < *until || found.contains_key(link));
-        links.penalties.retain(|_, penalty| !penalty.is_forgiven(now));
-        for (link, evidence) in found {
-            if let Some((earlier, _)) = links.slow.get_mut(&link) {
+        let (Health { links, accounts, .. }, now) = (&mut self.health, self.now);
+        links.slow.retain(|link, it| !accounts.has_served(it.subject, now) || found.contains_key(link));
+        for (link, evidence @ Evidence { subject, lag, .. }) in found {
+            accounts
+                .charge(subject, share_lost_to(lag, step(link.0).zip(step(link.1)).map(|it| it.0.max(it.1))));
+            if let Some(earlier) = links.slow.get_mut(&link) {
                 *earlier = evidence;
-            } else if links.slow.len() < MOST_AVOIDED_LINKS
-                && links.probation.has_failed(link, evidence.lag, machines)
-            {
+            } else if links.slow.len() < MOST_AVOIDED_LINKS && accounts.is_worth_avoiding(subject, lag) {
                 let [one, other] = [link.0, link.1].map(|end| &self.ledger.machines[end.index()].name);
-                tracing::warn!(one, other, lag = ?evidence.lag, "a link is slow");
-                let until = links.penalties.entry(link).or_default().impose(now);
-                links.slow.insert(link, (evidence, until.max(now + least_penalty(machines))));
+                tracing::warn!(one, other, ?lag, "a link is slow");
+                accounts.impose_penalty(subject, now);
+                links.slow.insert(link, evidence);
             }
         }
     }
@@ -72,7 +68,7 @@ impl Context {
         let mut bad = Some(health.outages.links_with(FLAPS))
             .filter(|it| it.len() <= MOST_AVOIDED_LINKS)
             .unwrap_or_default();
-        let slow = health.links.slow.iter().filter(|(_, (it, _))| health.trials.calls_for_remedy(it.subject));
+        let slow = health.links.slow.iter().filter(|(_, it)| health.trials.calls_for_remedy(it.subject));
         bad.extend(slow.map(|(&link, _)| link));
         let avoided: Vec<_> = bad.iter().copied().filter(|&link| self.has_way_round(link, &bad)).collect();
         for &(one, other) in avoided.iter().filter(|link| !self.health.links.avoided.contains(link)) {

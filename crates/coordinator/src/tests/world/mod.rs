@@ -78,6 +78,8 @@ pub struct Agent {
     pub leases: BTreeMap<UploadId, Duration>,
     pub task_lag: Duration,
     pub wake_delay: Duration,
+    /// What each of its heartbeats says that its steps have waited for.
+    pub waits: Vec<stepwise_protocol::control::Wait>,
     pub slow_link: Option<SlowLink>,
     pub plans: BTreeSet<stepwise_protocol::PlanId>,
     /// Those of its newest plan.
@@ -597,6 +599,7 @@ impl World {
             is_halting: self.agents[machine].downtime.is_mostly_down(),
             task_lag: self.agents[machine].task_lag,
             wake_delay: self.agents[machine].wake_delay,
+            waits: self.agents[machine].waits.clone(),
             slow_link: self.agents[machine].slow_link,
             unreachable: self.agents[machine].unreachable.clone(),
             ..Health::default()

@@ -9,6 +9,7 @@ use stepwise_tensor::Tensor;
 use twox_hash::XxHash3_64;
 
 use super::hosts::Hosts;
+use crate::agent::fan_ins::fan_in_of_each;
 
 /// The share of a fan-in that must have come before the rest can be late.
 const QUORUM: f64 = 0.7;
@@ -36,27 +37,14 @@ impl Inlets {
     pub fn new(program: &Program, (own, senders): (MachineId, &[MachineId]), hosts: &Hosts) -> Self {
         assert_eq!(senders.len(), program.receives() as usize, "each receive has a sender");
         let is_backed = |edge: &EdgeId| !hosts.of(senders[edge.index()]).is_empty();
-        let mut fillers = vec![None; program.slots as usize];
         let remote =
             Vec::from_iter((0..program.receives()).map(EdgeId).filter(|it| senders[it.index()] != own));
         if !remote.iter().any(is_backed) {
             return Self::default();
         }
-        for &edge in &remote {
-            program.instructions[edge.index()].outputs.iter().for_each(|it| fillers[it.index()] = Some(edge));
-        }
-        // For each receive, how many the widest of its readers gathers, and which reader that is.
-        let mut widest = Vec::from_iter((0..senders.len()).map(|edge| (0, edge)));
-        for (position, instruction) in program.instructions.iter().enumerate() {
-            let mut edges = Vec::from_iter(instruction.needs().filter_map(|slot| fillers[slot.index()]));
-            edges.sort_unstable();
-            edges.dedup();
-            edges.iter().for_each(|it| widest[it.index()] = widest[it.index()].max((edges.len(), position)));
-        }
-        let mut groups = BTreeMap::<_, Vec<EdgeId>>::new();
-        // Posts are a hop away from the others that one instruction hears from.
-        let group_of = |edge: EdgeId| (widest[edge.index()], senders[edge.index()].is_post());
-        remote.iter().for_each(|&edge| groups.entry(group_of(edge)).or_default().push(edge));
+        let (fan_ins, mut groups) =
+            (fan_in_of_each(program, (own, senders)), BTreeMap::<_, Vec<EdgeId>>::new());
+        remote.iter().for_each(|&edge| groups.entry(fan_ins[edge.index()]).or_default().push(edge));
         let mut inlets = Self { receives: vec![None; senders.len()], ..Self::default() };
         for group in groups.into_values().filter(|group| group.iter().any(is_backed)) {
             let number = inlets.fan_ins.len() as u32;

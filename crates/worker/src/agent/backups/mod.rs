@@ -49,7 +49,7 @@ pub(super) enum Order {
     /// Run a guest's step.
     Run(Seat, Box<Launch>),
     Trace(TraceId, StandIn),
-    Report(Report),
+    Report(Disagreement),
 }
 
 /// What has come for a step before its launch.
@@ -271,7 +271,7 @@ impl Backups {
         );
         if let Some((part, first)) = news.disagrees {
             let disagreement = Disagreement { key, part, machines: [first, from] };
-            self.orders.push_back(Order::Report(Report::Disagreed(disagreement)));
+            self.orders.push_back(Order::Report(disagreement));
         }
         let Some(launched_at) = launched_at else { return };
         if let Some(part) = news.replaced {
