@@ -154,6 +154,8 @@ pub enum Probe {
     LaunchLeftMachineOut,
     /// A part failed for its machine's own reasons, and was left to another machine.
     BackupOutlastedFailure,
+    /// The leader heard that two hosts of a part had sent different bits.
+    HostsDisagreed,
     /// A save that was written waited for the machines that may have compared its steps.
     SaveAwaitedHearing,
     /// One of those did not answer in time.

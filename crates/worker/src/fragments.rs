@@ -37,8 +37,9 @@ pub trait Room: Fn(MachineId, Pace) -> usize {}
 impl<T: Fn(MachineId, Pace) -> usize> Room for T {}
 
 /// The transfers that wait for links.
-#[derive(Default)]
 pub struct SendQueues {
+    /// See [`LEAST_FRAGMENT_BYTES`].
+    least_bytes: usize,
     /// In the order of the workspaces' turns.
     turns: VecDeque<(WorkspaceId, BTreeMap<MachineId, Queue>)>,
     /// The transfers that wait for their receivers' grants, each with its place in a queue and the ticks that it has waited.
@@ -57,16 +58,32 @@ struct Outgoing {
 }
 
 /// The peer that the most urgent of the transfers that can go now is for.
-fn most_urgent(queues: &BTreeMap<MachineId, Queue>, room: &impl Room) -> Option<MachineId> {
+fn most_urgent(
+    queues: &BTreeMap<MachineId, Queue>,
+    room: &impl Room,
+    least_bytes: usize,
+) -> Option<MachineId> {
     let head = |(&peer, queue): (&MachineId, &Queue)| {
         let (&rank, outgoing) = queue.first_key_value()?;
-        let least = (outgoing.bytes - outgoing.sent_bytes).clamp(1, LEAST_FRAGMENT_BYTES);
+        let least = (outgoing.bytes - outgoing.sent_bytes).clamp(1, least_bytes);
         (room(peer, outgoing.pace) >= least).then_some((rank, peer))
     };
     queues.iter().filter_map(head).min().map(|(_, peer)| peer)
 }
 
+impl Default for SendQueues {
+    fn default() -> Self {
+        Self::with_least_fragment(LEAST_FRAGMENT_BYTES)
+    }
+}
+
 impl SendQueues {
+    /// With a few bytes, tiny transfers are paced and cut up as large ones are.
+    pub fn with_least_fragment(least_bytes: usize) -> Self {
+        let (turns, offered) = Default::default();
+        Self { least_bytes, turns, offered, turn_bytes: 0, is_link_slow: false, count: 0 }
+    }
+
     /// Gives what may go at once: the transfer itself, or its offer. Otherwise the transfer waits here.
     pub fn admit(
         &mut self,
@@ -76,7 +93,7 @@ impl SendQueues {
         departure: impl FnOnce(&Transfer) -> Option<Departure>,
     ) -> Option<PeerMessage> {
         let (key, edge, bytes) = (transfer.key, transfer.edge, bytes_of(&transfer.tensors));
-        let departure = (bytes >= LEAST_FRAGMENT_BYTES).then(|| departure(&transfer)).flatten();
+        let departure = (bytes >= self.least_bytes).then(|| departure(&transfer)).flatten();
         if departure.is_none() && bytes < room(peer, Pace::Unpaced) {
             return Some(PeerMessage::Transfer(transfer));
         }
@@ -120,7 +137,7 @@ impl SendQueues {
 
     /// Whether any can go now.
     pub fn is_ready(&self, room: impl Room) -> bool {
-        self.turns.iter().any(|(_, queues)| most_urgent(queues, &room).is_some())
+        self.turns.iter().any(|(_, queues)| most_urgent(queues, &room, self.least_bytes).is_some())
     }
 
     /// Gives up waiting for overdue grants, and drops the transfers of ended steps, which a peer that takes nothing would pile up.
@@ -146,16 +163,18 @@ impl SendQueues {
     ) -> Option<(MachineId, PeerMessage)> {
         loop {
             let mut turns = self.turns.iter().enumerate();
-            let (at, peer) = turns.find_map(|(at, (_, queues))| Some((at, most_urgent(queues, &room)?)))?;
+            let (at, peer) = turns
+                .find_map(|(at, (_, queues))| Some((at, most_urgent(queues, &room, self.least_bytes)?)))?;
             let queues = &mut self.turns[at].1;
             let queue = queues.get_mut(&peer).expect("it was just found");
             let (rank, outgoing) = queue.pop_first().expect("no queue is empty");
             let room = room(peer, outgoing.pace);
-            let (message, bytes, rest) =
-                match is_live(outgoing.transfer.key).then(|| outgoing.split(room, self.is_link_slow)) {
-                    Some((message, bytes, rest)) => (Some(message), bytes, rest),
-                    None => (None, 0, None),
-                };
+            let (message, bytes, rest) = match is_live(outgoing.transfer.key)
+                .then(|| outgoing.split(room, self.least_bytes, self.is_link_slow))
+            {
+                Some((message, bytes, rest)) => (Some(message), bytes, rest),
+                None => (None, 0, None),
+            };
             queue.extend(rest.map(|rest| (rank, rest)));
             if queue.is_empty() {
                 queues.remove(&peer);
@@ -175,16 +194,20 @@ impl SendQueues {
 
 impl Outgoing {
     /// The next message, its size, and what is left to send after it.
-    fn split(self, room: usize, is_link_slow: bool) -> (PeerMessage, usize, Option<Self>) {
+    fn split(
+        self,
+        room: usize,
+        least_bytes: usize,
+        is_link_slow: bool,
+    ) -> (PeerMessage, usize, Option<Self>) {
         let (Transfer { key, edge, tensors }, start) = (&self.transfer, self.sent_bytes);
-        let (total, room) = (self.bytes, room.max(LEAST_FRAGMENT_BYTES));
+        let (total, room) = (self.bytes, room.max(least_bytes));
         let is_packed = is_link_slow && self.pace != Pace::Unpaced;
-        if start == 0 && total <= room + LEAST_FRAGMENT_BYTES && !is_packed {
+        if start == 0 && total <= room + least_bytes && !is_packed {
             return (PeerMessage::Transfer(self.transfer), total, None);
         }
-        let end = Some(start + room.min(FRAGMENT_BYTES))
-            .filter(|end| end + LEAST_FRAGMENT_BYTES < total)
-            .unwrap_or(total);
+        let end =
+            Some(start + room.min(FRAGMENT_BYTES)).filter(|end| end + least_bytes < total).unwrap_or(total);
         let (mut slices, mut offset) = (Vec::new(), 0);
         for tensor in tensors {
             let element =

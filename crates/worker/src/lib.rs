@@ -18,7 +18,7 @@ mod watchdog;
 
 pub use agent::{Agent, AgentOutput, Crowd, Depot, LONGEST_DEFERRAL, Usage};
 pub use executor::{BatchId, BatchRequest, Clock, Event, Executor, Job, Shards, Spawner, StageRequest};
-pub use fragments::SendQueues;
+pub use fragments::{Room, SendQueues};
 pub use grants::Grants;
 pub use message::{BackupId, FragmentHead, FromTask, Offer, PeerMessage, StreamMessage, ToTask};
 pub use task::{PartId, SaveBudget, Task, TaskOutput};

@@ -66,6 +66,27 @@ fn the_promises_hold_when_backups_repeat_the_work_of_laggards() {
 }
 
 #[test]
+fn the_promises_hold_when_a_parts_hosts_stop_in_turn_run_short_or_disagree() {
+    let summary = kept_promises(Hosts.cases(0..200));
+    assert!(summary.steps > 10_000 && summary.faults > 2_000, "{summary:?}");
+    for probe in [
+        Probe::BackupOutlastedFailure,
+        Probe::HostsDisagreed,
+        Probe::SaveAwaitedHearing,
+        Probe::HearingTimedOut,
+    ] {
+        assert_reached(&summary, probe);
+    }
+}
+
+#[test]
+fn the_promises_hold_when_transfers_wait_for_room_and_for_grants() {
+    let summary = kept_promises(Pacing.cases(0..100));
+    assert!(summary.steps > 5_000, "{summary:?}");
+    assert_reached(&summary, Probe::TransferReassembled);
+}
+
+#[test]
 fn the_promises_hold_while_gradients_are_pending() {
     let summary = kept_promises(Delay.cases(0..300));
     assert!(summary.steps > 10_000 && summary.faults > 500 && summary.rollbacks > 100, "{summary:?}");

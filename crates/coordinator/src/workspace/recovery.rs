@@ -240,6 +240,7 @@ impl Workspace {
             "{one} and {other} got different results for {outcome}. One of them has a faulty processor or memory: \
              drain both, and start the program again"
         );
+        Probe::HostsDisagreed.hit();
         log_in!(error, cx.state(self.id), why, "two machines disagreed");
         let must_undo =
             matches!(step, DoubtedStep::Committed(_) | DoubtedStep::Forgotten) && metadata.head != saved;

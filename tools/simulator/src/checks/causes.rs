@@ -7,10 +7,11 @@ use std::time::Duration;
 use stepwise_graph::TaskKind;
 use stepwise_protocol::client::{Checkpoint, Error, Loss};
 
+use super::is_disagreement;
 use crate::faults::{Fault, Harm, Injury, JOIN, Strike};
 use crate::history::{Ask, Call};
 use crate::programs::Workspace;
-use crate::world::{Holding, Node, Role, World};
+use crate::world::{Holding, Miscomputation, Node, Role, World};
 
 /// How long a fault that has healed may still be felt, while connections are made again and a leader is elected.
 const AFTERMATH: Duration = Duration::from_secs(5);
@@ -36,6 +37,11 @@ impl<'a> Causes<'a> {
     pub fn new(world: &'a World, strikes: &'a [Strike], shard_grace: Duration) -> Self {
         let faults = strikes.iter().map(|strike| strike.fault).collect();
         Self { faults, world, strikes, masters: world.env.log.masters(), shard_grace }
+    }
+
+    /// When a host's wrong transfer arrived, if one did.
+    pub fn miscomputed_at(&self) -> Option<Duration> {
+        if let Miscomputation::At(time) = self.world.env.miscomputation { Some(time) } else { None }
     }
 
     /// Whether the store is slow by nature, with no fault.
@@ -255,6 +261,9 @@ impl<'a> Causes<'a> {
     pub fn explain_loss(&self, loss: &Loss) -> bool {
         let reliance = &self.world.env.reliance;
         let Some(at) = reliance.time_of(loss) else { return false };
+        if is_disagreement(&loss.reason) {
+            return self.miscomputed_at().is_some_and(|wrong_at| wrong_at <= at);
+        }
         // A workspace that comes back from the store was lost when the log lost it. A slow store may take any time to give it back.
         let at = reliance.absent_since(&loss.workspace, at).filter(|_| self.has_slow_store()).unwrap_or(at);
         // Any other fault may put off the moment at which the leader learns of a loss, or can record it.

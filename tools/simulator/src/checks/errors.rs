@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stepwise_protocol::client::{Checkpoint, Error, Reply};
 
-use super::{Evidence, Verdict, require};
+use super::{Evidence, Verdict, is_disagreement, require};
 use crate::history::{Ask, Call};
 use crate::programs::SCRATCH;
 
@@ -16,6 +16,8 @@ pub fn check(evidence: &Evidence) -> Verdict {
         let has_cause = || evidence.causes.explain_error(evidence.workspace, evidence.history, call);
         let is_allowed = match (call.error(), &call.ask) {
             (None | Some(Error::StepsLost(_) | Error::Overloaded(_)), _) => true,
+            // `disagreements` judges these.
+            (Some(Error::Invalid(why) | Error::Unconfirmed(why)), _) if is_disagreement(why) => true,
             // `serial` judges these.
             (Some(Error::StepFailed(_)), Ask::Submit(_)) => true,
             (Some(Error::ResultExpired(step)), Ask::Submit(_)) => {

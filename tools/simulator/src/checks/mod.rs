@@ -9,6 +9,7 @@ pub mod bounded;
 mod causes;
 pub mod copies;
 pub mod deltas;
+mod disagreements;
 mod errors;
 mod evidence;
 mod forks;
@@ -32,6 +33,7 @@ use stepwise_ledger::Branch;
 use stepwise_protocol::client::{Error, Reply};
 
 pub use self::causes::Causes;
+pub use self::disagreements::is_disagreement;
 use self::evidence::Evidence;
 pub use self::forks::FORKER;
 pub use self::saved::count_fallbacks;
@@ -40,7 +42,7 @@ use crate::programs::Workspace;
 
 type Verdict = Result<(), Violation>;
 
-const CHECKS: [fn(&Evidence) -> Verdict; 12] = [
+const CHECKS: [fn(&Evidence) -> Verdict; 13] = [
     once::check,
     losses::check,
     listings::check,
@@ -50,6 +52,7 @@ const CHECKS: [fn(&Evidence) -> Verdict; 12] = [
     atomic::check,
     order::check,
     errors::check,
+    disagreements::check,
     allowances::check,
     forks::check,
     imports::check,

@@ -3,12 +3,15 @@
 use stepwise_protocol::client::{Error, Reply};
 
 use super::{Evidence, Verdict, require};
-use crate::faults::POISON;
+use crate::faults::{POISON, SHORTAGE};
+use crate::world::OUT_OF_MEMORY;
 
 /// How the leader convicts a step that was running each time that a task died.
 const CONVICTION: &str = "died each time";
 /// The faults that it takes to convict an innocent step, whatever ran beside it.
 const CRASHES: usize = 4;
+/// The shortages that it takes to refuse all of a step's tries.
+const SHORTAGES: usize = 2;
 
 pub fn check(evidence: &Evidence) -> Verdict {
     for call in &evidence.calls {
@@ -26,6 +29,11 @@ pub fn check(evidence: &Evidence) -> Verdict {
             }
             Some(Err(Error::StepFailed(error))) if error.message.contains("--disk) cannot be written") => {
                 require!(evidence.causes.had_full_disk(call), "serial", "{call} blames a disk that had room");
+            }
+            Some(Err(Error::StepFailed(error))) if error.message.contains(OUT_OF_MEMORY) => {
+                let shortages = evidence.faults.iter().filter(|fault| fault.name == SHORTAGE.name).count();
+                let has_cause = evidence.causes.explain_error(evidence.workspace, evidence.history, call);
+                require!(shortages >= SHORTAGES && has_cause, "serial", "{call} was not tried often enough");
             }
             Some(Err(Error::StepFailed(_))) => {
                 let step = &evidence.workspace.programs[work.program].0.step;

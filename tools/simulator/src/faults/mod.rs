@@ -1,6 +1,7 @@
 //! What goes wrong, and the nemesis that decides when.
 
 mod clients;
+mod hosts;
 mod machines;
 mod masters;
 mod network;
@@ -11,6 +12,7 @@ mod zones;
 use std::ops::Range;
 use std::time::Duration;
 
+pub use self::hosts::SHORTAGE;
 pub use self::machines::{JOIN, RESTART_ALL};
 pub use self::masters::{CRASH_AND_SPOIL, DEPOSE, LOSE_LOG};
 pub use self::network::{DELAY_REPORTS, STRAND};
@@ -183,6 +185,19 @@ pub const LAGGARDS: &[Fault] = &[
     network::CUT_WORKERS,
     tasks::CRASH_COMPUTE,
     tasks::FREEZE,
+];
+
+/// Those that are aimed at the hosts of one part.
+pub const HOSTS: &[Fault] = &[
+    hosts::IN_TURN,
+    hosts::IN_TURN,
+    hosts::IN_TURN,
+    hosts::IN_TURN,
+    hosts::IN_TURN,
+    hosts::SHORTAGE,
+    hosts::MISCOMPUTE,
+    network::CLOG,
+    network::BREAK,
 ];
 
 /// Those of a pool of preemptible machines that an autoscaler refills.

@@ -199,7 +199,7 @@ impl Workspace {
             let exchange = Exchange {
                 owners_on: Some(random.one_of([OwnersOn::Replicas, OwnersOn::Idle])),
                 form: Some(random.one_of([Direct, Flat, Flat, Nested, Striped])),
-                owners: Some(random.one_of([1, 1, 2])),
+                owners: Some(random.one_of([1, 2, 3])),
                 machines: Some(random.one_of([4, Exchange::ALL_MACHINES])),
                 cover: Some(random.one_of([Cover::Pairs, Cover::Backups])),
             };

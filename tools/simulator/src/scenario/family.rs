@@ -69,7 +69,7 @@ pub enum Family {
     Parcels,
     /// As in `training`, but gradients wait for two steps in dense and sparse variables.
     Delay,
-    /// Any family above, but the log keeps its earlier version for a while, as it does until the last master has been upgraded.
+    /// Any other family, but the log keeps its earlier version for a while, as it does until the last master has been upgraded.
     Upgrades,
     /// Parameter tasks keep nearly all their rows on disks that may spoil them, among the clients and faults of another family.
     RowsOnDisk,
@@ -78,6 +78,11 @@ pub enum Family {
     /// As in `training`, with pairs or backups on like compute machines that keep freezing, dying and falling behind, while steps are
     /// cancelled and owners change.
     Laggards,
+    /// As in `laggards`, but the faults are aimed at the two hosts of one part, and mostly of an owner's. They stop in turn, run short of
+    /// memory, and disagree.
+    Hosts,
+    /// As in `training`, `delay` or `laggards`, but links have little room, so transfers are offered, granted, cut up and packed.
+    Pacing,
 }
 
 impl std::fmt::Display for Family {

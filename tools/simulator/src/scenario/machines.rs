@@ -5,7 +5,7 @@ use std::time::Duration;
 use stepwise_graph::TaskKind;
 
 use super::{Copies, Family, MachineSpec, STEADFAST_MACHINES, Scenario};
-use crate::faults::{DELAY_REPORTS, LAGGARDS, LINKS, RELAPSES, SPOILT, STRAND, TAKEOVERS};
+use crate::faults::{DELAY_REPORTS, HOSTS, LAGGARDS, LINKS, RELAPSES, SPOILT, STRAND, TAKEOVERS};
 use crate::programs::Workspace;
 use crate::random::Random;
 use crate::workloads::{Habits, Script, TIDY, WORKLOADS};
@@ -76,6 +76,27 @@ impl Scenario {
         let longest_gap_ms = scenario.storm.as_millis() as u64 / random.one_of([8, 32]);
         let (cue, longest_fault_ms) = (Some(Cue::Launch), random.one_of([400, 2_000, 8_000]));
         Self { cue, longest_gap_ms, longest_fault_ms, ..scenario }
+    }
+
+    /// Its clients save often, since a save may race with a disagreement.
+    pub(super) fn draw_with_faults_of_hosts(random: &mut Random) -> Self {
+        let suits = |it: &Self| it.copies != Copies::Enough && it.pace.process < Duration::from_millis(1);
+        let mut scenario =
+            std::iter::repeat_with(|| Self::draw_with_laggards(random)).find(suits).expect("there is no end");
+        if random.chance(0.7) {
+            scenario.faults.clear();
+        }
+        scenario.faults.extend(HOSTS);
+        scenario.clients.iter_mut().filter(|_| random.chance(0.5)).for_each(|it| it.habits.saves = 0.3);
+        let longest_gap_ms = random.one_of([200, 1_000, 4_000]);
+        Self { longest_gap_ms, longest_fault_ms: random.one_of([128, 400, 2_000]), ..scenario }
+    }
+
+    pub(super) fn draw_with_pacing(random: &mut Random) -> Self {
+        use Family::{Delay, Laggards, Training};
+        let mut scenario = Self::draw(random.one_of([Training, Delay, Laggards, Laggards]), random);
+        scenario.pace.link_room = Some(random.one_of([32, 128, 1024]));
+        scenario
     }
 
     pub(super) fn draw_with_lanes(random: &mut Random) -> Self {

@@ -86,6 +86,8 @@ pub struct Pace {
     pub has_parcels: bool,
     /// Whether machines report a lateness and a speed that keep changing.
     pub has_moods: bool,
+    /// The bytes that a link takes at a time, if transfers are paced.
+    pub link_room: Option<usize>,
     /// When every master has come to read the newest version of the log.
     pub upgraded_at: Duration,
     /// With none, no work is large enough to be divided or to leave its thread.
@@ -130,14 +132,19 @@ impl Scenario {
             Family::RowsOnDisk => Self::draw_with_rows_on_disk(random),
             Family::Recasts => Self::draw_with_recasts(random),
             Family::Laggards => Self::draw_with_laggards(random),
+            Family::Hosts => Self::draw_with_faults_of_hosts(random),
+            Family::Pacing => Self::draw_with_pacing(random),
             Family::Upgrades => Self::draw_with_upgrade(random).1,
         }
     }
 
     /// Also gives the family that it is otherwise of.
     pub fn draw_with_upgrade(random: &mut Random) -> (Family, Self) {
-        let others = Family::value_variants().iter().copied().take_while(|&it| it != Family::Upgrades);
-        let family = random.pick(&Vec::from_iter(others)).expect("there are others");
+        let all = Family::value_variants();
+        let (earlier, rest) = all.split_at(all.partition_point(|&it| it < Family::Upgrades));
+        // Families that are added later have a draw of their own, so that most recorded seeds keep their meaning.
+        let (family, mut apart) = (random.pick(earlier).expect("there are some"), random.clone().fork());
+        let family = rest[1..].get(apart.within(0..=all.len() - 2)).copied().unwrap_or(family);
         let mut scenario = Self::draw(family, random);
         scenario.pace.upgraded_at = random.around(scenario.storm);
         (family, scenario)
@@ -259,6 +266,7 @@ impl Pace {
             has_lanes: false,
             has_parcels: false,
             has_moods: false,
+            link_room: None,
             upgraded_at: Duration::ZERO,
             thresholds: None,
             memory_beside_disk: None,

@@ -9,9 +9,11 @@ use std::hash::Hasher;
 use std::time::Duration;
 
 use serde::Serialize;
+use stepwise_program::MachineId;
 use twox_hash::XxHash3_64;
 
 use super::log::Log;
+use super::machine::Miscomputation;
 use super::network::{Network, Socket};
 use super::reliance::Reliance;
 use super::signal::Signal;
@@ -103,6 +105,9 @@ pub struct Env {
     pub resigned_for_upgrade_at: Option<Duration>,
     /// Whether a lethal feed kills the compute task that it reaches.
     pub is_poisoned: bool,
+    pub miscomputation: Miscomputation,
+    /// The last host of a part that a fault was aimed at.
+    pub last_stopped_host: Option<(MachineId, Node)>,
     now: Duration,
     /// Each event's time in nanoseconds, its number, which breaks ties, and its slot.
     queue: BinaryHeap<Reverse<(u64, u64, usize)>>,
@@ -129,6 +134,8 @@ impl Env {
             is_calm: false,
             resigned_for_upgrade_at: None,
             is_poisoned: false,
+            miscomputation: Miscomputation::None,
+            last_stopped_host: None,
             now: Duration::ZERO,
             queue: BinaryHeap::new(),
             slots: Vec::new(),

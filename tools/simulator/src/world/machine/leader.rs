@@ -30,6 +30,8 @@ pub struct LeaderLink {
     ticks_without_commands: u32,
     /// The address of the last master to welcome it.
     leader: String,
+    /// The ticks for which its reports are held up, and those reports.
+    held: Option<(u32, Vec<(Socket, Report)>)>,
 }
 
 impl LeaderLink {
@@ -40,6 +42,7 @@ impl LeaderLink {
             joined: None,
             ticks_without_commands: 0,
             leader: String::new(),
+            held: None,
         }
     }
 
@@ -48,9 +51,28 @@ impl LeaderLink {
         self.joined.into_iter().chain(asked).any(|(own, _)| own == socket)
     }
 
-    pub fn report(&self, report: Report, env: &mut Env) {
-        if let Some((socket, _)) = self.joined {
-            env.send(socket, Message::Report(report));
+    pub fn report(&mut self, report: Report, env: &mut Env) {
+        match (self.joined, &mut self.held) {
+            (Some((socket, _)), Some((_, held))) => held.push((socket, report)),
+            (Some((socket, _)), None) => env.send(socket, Message::Report(report)),
+            (None, _) => {}
+        }
+    }
+
+    /// Has its reports wait for so many ticks.
+    pub fn hold_reports(&mut self, ticks: u32) {
+        self.held.get_or_insert((ticks, Vec::new()));
+    }
+
+    /// Lets a tick pass for the reports that are held up.
+    pub fn tick_held_reports(&mut self, env: &mut Env) {
+        self.held.iter_mut().for_each(|(ticks, _)| *ticks -= 1);
+        for (socket, report) in
+            self.held.take_if(|(ticks, _)| *ticks == 0).into_iter().flat_map(|(_, held)| held)
+        {
+            if self.joined.is_some_and(|(own, _)| own == socket) {
+                env.send(socket, Message::Report(report));
+            }
         }
     }
 

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stepwise_program::MachineId;
+use stepwise_program::{Admission, Departure, MachineId};
 use stepwise_protocol::step::Transfer;
 use stepwise_protocol::{ClusterId, StepKey};
 use stepwise_trace::downtime::LinkSilences;
-use stepwise_worker::PeerMessage;
+use stepwise_worker::{Grants, PeerMessage, Room, SendQueues};
 
 use crate::world::network::Socket;
 use crate::world::signal::{Message, Signal};
@@ -17,6 +17,7 @@ const PING_TICKS: u32 = 5;
 const STALL_TICKS: u32 = 8;
 const SILENCE_TICKS: u32 = 30;
 const REDIAL_TICKS: u32 = 6000;
+const MESSAGES_A_TURN: usize = 16;
 
 #[allow(clippy::large_enum_variant, reason = "nearly every packet is a message")]
 pub enum MeshEvent {
@@ -81,13 +82,18 @@ pub struct Mesh {
     node: Node,
     identity: Option<(ClusterId, MachineId)>,
     peers: BTreeMap<MachineId, Peer>,
-    /// The peers whose links have no room, and the transfers that wait for it.
+    /// The peers whose links have no room, and the room of the others.
     clogged: BTreeSet<MachineId>,
-    queued: Vec<(MachineId, Transfer)>,
+    link_room: Option<usize>,
+    queues: SendQueues,
+    grants: Grants,
 }
 
 impl Mesh {
-    pub fn new(node: Node) -> Self {
+    pub fn new(node: Node, link_room: Option<usize>) -> Self {
+        let mut queues = link_room.map_or_else(SendQueues::default, |_| SendQueues::with_least_fragment(16));
+        // Every other machine packs its floats.
+        queues.note_rate(if node.0.is_multiple_of(2) { 0.0 } else { f32::MAX });
         Self {
             events: Vec::new(),
             stalled: BTreeSet::new(),
@@ -96,7 +102,9 @@ impl Mesh {
             identity: None,
             peers: BTreeMap::new(),
             clogged: BTreeSet::new(),
-            queued: Vec::new(),
+            link_room,
+            queues,
+            grants: Grants::default(),
         }
     }
 
@@ -143,17 +151,44 @@ impl Mesh {
         _ = if is_clogged { self.clogged.insert(peer) } else { self.clogged.remove(&peer) };
     }
 
-    /// Sends what there is room for, and drops the transfers of steps that have ended.
-    pub fn send_queued(&mut self, is_live: impl Fn(StepKey) -> bool, env: &mut Env) {
-        let live = std::mem::take(&mut self.queued).into_iter().filter(|(_, it)| is_live(it.key));
-        live.for_each(|(to, transfer)| self.send(to, PeerMessage::Transfer(transfer), env));
+    fn room(clogged: &BTreeSet<MachineId>, link_room: Option<usize>) -> impl Room {
+        move |peer, _| if clogged.contains(&peer) { 0 } else { link_room.unwrap_or(usize::MAX / 2) }
     }
 
+    /// Whether any transfer that waits could go now.
+    pub fn is_ready(&self) -> bool {
+        self.queues.is_ready(Self::room(&self.clogged, self.link_room))
+    }
+
+    /// Drops the transfers of steps that have ended, and gives up on overdue grants.
+    pub fn tick_queues(&mut self, is_live: impl Fn(StepKey) -> bool) {
+        self.queues.tick(is_live);
+        self.grants.tick();
+    }
+
+    /// Sends the grants that are due, and a turn's worth of what there is room for.
+    pub fn send_queued(&mut self, is_live: impl Fn(StepKey) -> bool, env: &mut Env) {
+        self.grants.take().into_iter().for_each(|(to, grant)| self.send_now(to, grant, env));
+        for _ in 0..MESSAGES_A_TURN {
+            let next = self.queues.take_next(Self::room(&self.clogged, self.link_room), &is_live);
+            let Some((to, message)) = next else { return };
+            self.send_now(to, message, env);
+        }
+    }
+
+    /// A departure decides only when a transfer goes, so it is drawn at random. The planner gives none to such tiny ones.
     pub fn send(&mut self, to: MachineId, message: PeerMessage, env: &mut Env) {
-        let message = match message {
-            PeerMessage::Transfer(it) if self.clogged.contains(&to) => return self.queued.push((to, it)),
-            message => message,
+        let PeerMessage::Transfer(transfer) = message else { return self.send_now(to, message, env) };
+        let departure = |_: &Transfer| {
+            self.link_room.filter(|_| env.random.chance(0.7))?;
+            let admission = env.random.one_of([Admission::Free, Admission::Announced, Admission::Granted]);
+            Some(Departure { admission, ..Departure::default() })
         };
+        let message = self.queues.admit(to, transfer, Self::room(&self.clogged, self.link_room), departure);
+        message.into_iter().for_each(|message| self.send_now(to, message, env));
+    }
+
+    fn send_now(&mut self, to: MachineId, message: PeerMessage, env: &mut Env) {
         let peer = self.peers.entry(to).or_default();
         match peer.link.as_mut().filter(|link| link.greeted) {
             Some(link) => link.send(Message::Peer(message), env),
@@ -180,7 +215,11 @@ impl Mesh {
             *self.silences.entry(id).or_default() += silence;
         }
         match signal {
+            Signal::Received(_, Message::Peer(PeerMessage::Grant(key, edge))) => {
+                self.queues.grant(id, key, edge)
+            }
             Signal::Received(_, Message::Peer(message)) => {
+                self.grants.hear(id, &message);
                 self.events.push(MeshEvent::Message(id, message.into()))
             }
             Signal::Received(_, Message::Ping) => {}

@@ -1,5 +1,6 @@
 //! A machine: a production agent and its tasks, driven as `stepwise_worker`'s processes drive them.
 
+mod flaws;
 mod leader;
 mod mesh;
 mod mood;
@@ -15,6 +16,7 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_trace::downtime::Downtime;
 use stepwise_worker::{Agent, AgentOutput, Task};
 
+pub use self::flaws::{Miscomputation, OUT_OF_MEMORY};
 use self::leader::{LeaderEvent, LeaderLink};
 use self::mesh::{Mesh, MeshEvent};
 use self::task::TaskProcess;
@@ -26,10 +28,13 @@ use crate::scenario::MachineSpec;
 
 const TICK: Duration = Duration::from_millis(100);
 const HEARTBEAT_TICKS: u64 = 5;
+/// For how long the report of a disagreement is held up. That is too short for its machine to be suspected.
+const REPORTS_HELD_FOR_TICKS: u32 = 4;
 const AGENT_MEMORY_BYTES: usize = 1 << 30;
 
 pub struct Machine {
     pub agent: Agent,
+    pub flaws: flaws::Flaws,
     me: ProcessId,
     tasks: Vec<TaskProcess>,
     threads: Threads,
@@ -84,9 +89,11 @@ impl Machine {
         if let Some(thresholds) = env.pace.thresholds {
             agent = agent.with_thresholds(thresholds).isolating_users(AGENT_MEMORY_BYTES, threads.spawner());
         }
-        let (mesh, leader) = (Mesh::new(me.node), LeaderLink::new(me.node, env.master_addresses()));
+        let (mesh, leader) =
+            (Mesh::new(me.node, env.pace.link_room), LeaderLink::new(me.node, env.master_addresses()));
         Self {
             agent,
+            flaws: flaws::Flaws::default(),
             me,
             tasks,
             threads,
@@ -174,7 +181,12 @@ impl Machine {
         }
         for event in std::mem::take(&mut self.mesh.events) {
             match event {
-                MeshEvent::Message(peer, message) => self.agent.peer_said(peer, *message),
+                MeshEvent::Message(peer, mut message) => {
+                    if self.flaws.spoil(peer, &mut message, env) {
+                        self.leader.hold_reports(REPORTS_HELD_FOR_TICKS);
+                    }
+                    self.agent.peer_said(peer, *message)
+                }
                 MeshEvent::Broke(peer) => self.agent.link_broke(peer),
             }
         }
@@ -182,7 +194,7 @@ impl Machine {
         self.has_worked |= self.agent.is_ready();
         self.agent.advance();
         self.speak(env);
-        if (self.agent.is_ready() || self.threads.are_busy())
+        if (self.agent.is_ready() || self.threads.are_busy() || self.mesh.is_ready())
             && !std::mem::replace(&mut self.has_turn_coming, true)
         {
             let delay = env.delay(env.pace.process);
@@ -202,7 +214,8 @@ impl Machine {
         if !has_died && !matches!(signal, TaskSignal::Spoke) {
             return task.handle(signal, env);
         }
-        task.take_said().into_iter().for_each(|message| self.agent.task_said(index, message));
+        let said = task.take_said().into_iter().filter_map(|message| self.flaws.distort(index, message));
+        said.for_each(|message| self.agent.task_said(index, message));
         if has_died {
             self.restart(index, env);
         }
@@ -276,6 +289,7 @@ impl Machine {
                 AgentOutput::Restart(index) => doomed.push(index),
             }
         }
+        self.mesh.send_queued(|key| self.agent.is_live(key), env);
         doomed.into_iter().for_each(|index| self.restart(index, env));
     }
 
@@ -296,9 +310,10 @@ impl Machine {
         self.next_tick = env.now() + TICK;
         self.ticks += 1;
         self.leader.tick(&self.join, env).into_iter().for_each(|event| self.hear_leader(event, env));
+        self.leader.tick_held_reports(env);
         self.agent.assert_invariants();
         self.mesh.tick(env);
-        self.mesh.send_queued(|key| self.agent.is_live(key), env);
+        self.mesh.tick_queues(|key| self.agent.is_live(key));
         self.agent.send_deferred();
         // Most of a seed's time is idle, and timing echoes all through it would be most of the work.
         if std::mem::take(&mut self.has_worked) {
