@@ -356,6 +356,7 @@ The bound of 30 s rests on telling a stall from honest work, for each kind of wa
 - [Retried saves never caught up](bugs/retried_saves_never_catch_up.md)
 - [An S3 server that answered only probes held calls for minutes](bugs/s3_that_answers_only_probes_holds_calls_for_minutes.md)
 - [A save behind failing steps ends late](bugs/save_behind_failing_steps_ends_late.md)
+- [A save behind slow steps is not charged for a failing store](bugs/save_behind_slow_steps_is_not_charged_for_a_failing_store.md)
 - [A save ends late if the log is lost while the store fails](bugs/save_ends_late_if_the_log_is_lost_while_the_store_fails.md)
 - [A save hung on a store that took no writes](bugs/save_hangs_on_a_store_that_takes_no_writes.md)
 - [A save of a long history was not confirmed](bugs/save_of_a_long_history_is_not_confirmed.md)
