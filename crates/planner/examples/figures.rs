@@ -144,25 +144,28 @@ fn cluster(kinds: &[(usize, usize, usize)]) -> Cluster {
     Cluster { tasks: tasks.collect(), ..Cluster::default() }
 }
 
-/// A transfer that rides with another is no frame. The busiest machine's frames and bytes are those of one direction.
+/// A transfer that rides with another is no frame. The busiest machine's frames and bytes are those of one direction, with its post's.
 fn figures(plan: &Plan, planning_seconds: f64) -> String {
     let (mut transfers, mut messages, mut instructions) = (0, 0, 0);
     let (mut frames, mut bytes) = (BTreeMap::new(), BTreeMap::new());
-    for (&from, part) in &plan.machines {
+    let posts =
+        plan.machines.iter().filter_map(|(home, part)| Some((home, part.repeats.guests.get(&home.post())?)));
+    for (&from, part) in plan.machines.iter().map(|(machine, part)| (machine, &**part)).chain(posts) {
         let programs = part.tasks.values().chain([&part.agent]);
         for instruction in programs.flat_map(|program| &program.instructions) {
             instructions += 1;
             match instruction.action {
-                Action::Send { to: to @ Place::Agent(peer), edge } if peer != from => {
+                Action::Send { to: to @ Place::Agent(peer), edge } if peer.home() != from => {
                     transfers += 1;
                     let rides = part.riders.iter().any(|rider| (rider.0, rider.1) == (to, edge));
-                    add(&mut frames, from, peer, u64::from(!rides));
+                    add(&mut frames, from, peer.home(), u64::from(!rides));
                 }
                 Action::Send { .. } => messages += 1,
                 _ => {}
             }
         }
-        part.sent_bytes.iter().for_each(|(&to, &sent)| add(&mut bytes, from, to, sent));
+        let to_others = part.sent_bytes.iter().filter(|(to, _)| to.home() != from);
+        to_others.for_each(|(to, &sent)| add(&mut bytes, from, to.home(), sent));
     }
     let holders = BTreeSet::from_iter(plan.precedent.homes.iter().flatten().map(|task| task.machine));
     let of_holders = frames.iter().filter(|((machine, _), _)| holders.contains(machine));
