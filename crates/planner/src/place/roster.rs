@@ -118,9 +118,7 @@ impl Placement {
                 false => self.incumbents.unsteadiness_of_idle(machine, flow.costs),
             };
             others.sort_by_key(|&machine| unsteadiness(machine).to_bits());
-            let count = owners.map_or(others.len() / MACHINES_FOR_AN_IDLE_OWNER, |it| {
-                if it >= 100 { 48 } else { it as usize }
-            });
+            let count = owners.map_or(others.len() / MACHINES_FOR_AN_IDLE_OWNER, |it| it as usize);
             self.set_aside = others.drain(..count.min(others.len() / 2)).collect();
         }
         let most = match (cover, owners_on) {

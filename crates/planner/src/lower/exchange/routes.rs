@@ -130,12 +130,7 @@ impl<'l, 'a> Builder<'l, 'a> {
         let is_relayed = breadth.has_relays(lowering.choices.prefers_relays)
             || breadth.gains_from_relays(bytes, lowering.flow.costs);
         let holders = self.holdings.iter().map(|(place, _)| *place).collect();
-        let via = lowering.owners.shape_from(leaves).filter(|_| lowering.choices.owners >= Some(1_000_000));
-        let shape = match via {
-            Some(shape) => shape.via(holders),
-            None => Shape::to_holders(breadth, holders, is_relayed),
-        };
-        lowering.tree(leaves, shape)
+        lowering.tree(leaves, Shape::to_holders(breadth, holders, is_relayed))
     }
 
     /// What one part of a tree toward the holdings does with the lanes that come to it.

@@ -100,7 +100,6 @@ impl Shape {
         Self {
             levels: breadth.levels(is_relayed.then(|| breadth.radix()), 1, MOST_PEERS),
             ends: Ends::At(holders),
-            hubs: Vec::new(),
         }
     }
 
@@ -128,31 +127,7 @@ impl Shape {
         );
         let sets = |level: &Level| if let Level::Relays { sets, .. } = level { *sets } else { 1 };
         let sets: usize = levels.iter().map(sets).product();
-        Self { levels, ends: Ends::Among(wanted / sets * sets), hubs: Vec::new() }
-    }
-
-    /// An experiment.
-    pub fn coded(machines: usize, code: usize, idle: Vec<MachineId>) -> Self {
-        let (owners, sets, radix) = (code % 100, code / 100 % 100, code / 10000 % 100);
-        if radix == 0 {
-            let shape = Self { levels: Vec::new(), ends: Ends::Among(owners), hubs: Vec::new() };
-            return shape.ending_on(idle);
-        }
-        let groups = machines.div_ceil(radix);
-        let hubs = Vec::from_iter(idle.into_iter().take(groups * sets));
-        Self { levels: vec![Level::Relays { groups, sets }], ends: Ends::Among(owners), hubs }
-    }
-
-    /// Toward these holders, through the machines that this shape's leaves talk to.
-    pub fn via(&self, holders: Vec<Place>) -> Self {
-        let (level, hubs) = match (self.levels.first(), &self.ends) {
-            (Some(&level), _) => (level, self.hubs.clone()),
-            (None, Ends::Among(sets)) => (Level::Relays { groups: 1, sets: *sets }, Vec::new()),
-            (None, Ends::At(ends)) => {
-                (Level::Relays { groups: 1, sets: ends.len() }, ends.iter().map(|it| it.machine()).collect())
-            }
-        };
-        Self { levels: vec![level], ends: Ends::At(holders), hubs }
+        Self { levels, ends: Ends::Among(wanted / sets * sets) }
     }
 
     /// The same with few enough owners that so many of the `machines` need be none, though at most a third of them.
@@ -201,11 +176,7 @@ impl Shape {
                 sets: if levels.is_empty() { stripes } else { 1 },
             });
         }
-        Self {
-            levels,
-            ends: if stripes > 1 { Ends::Among(stripes) } else { Ends::At(vec![site]) },
-            hubs: Vec::new(),
-        }
+        Self { levels, ends: if stripes > 1 { Ends::Among(stripes) } else { Ends::At(vec![site]) } }
     }
 }
 

@@ -20,8 +20,6 @@ pub(in crate::lower) struct Shape {
     /// Those between the leaves and the ends.
     pub levels: Vec<Level>,
     pub ends: Ends,
-    /// The machines that take the first level's parts in turn. With none, each group's members do.
-    pub hubs: Vec<MachineId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -45,7 +43,7 @@ pub(in crate::lower) enum Ends {
 impl Shape {
     /// Every leaf deals with each of these places itself.
     pub fn straight_to(ends: impl IntoIterator<Item = Place>) -> Self {
-        Self { levels: Vec::new(), ends: Ends::At(ends.into_iter().collect()), hubs: Vec::new() }
+        Self { levels: Vec::new(), ends: Ends::At(ends.into_iter().collect()) }
     }
 }
 
@@ -92,7 +90,7 @@ impl Tree {
         };
         let (parts, loads) =
             (leaves.iter().map(leaf).collect(), vec![Loads::default(); shape.levels.len() + 1]);
-        let mut grower = Grower { parts, shape, loads, hubs_taken: 0, costs, incumbents };
+        let mut grower = Grower { parts, shape, loads, costs, incumbents };
         grower.grow(&Vec::from_iter(0..leaves.len()), stripes, 0);
         Self { parts: grower.parts }
     }
@@ -206,7 +204,6 @@ struct Grower<'a> {
     shape: &'a Shape,
     /// For each level, and then for the ends.
     loads: Vec<Loads>,
-    hubs_taken: usize,
     costs: &'a Costs,
     incumbents: &'a Incumbents,
 }
@@ -244,11 +241,6 @@ impl Grower<'_> {
 
     /// The place of a group's part for each set. It has none where that would merge nothing, or would save nothing on any link.
     fn hosts(&mut self, group: &[Subtree], sets: &[Range<usize>], depth: usize) -> Vec<Option<Place>> {
-        if depth == 0 && !self.shape.hubs.is_empty() && !self.shape.levels.is_empty() {
-            let (hubs, taken) = (&self.shape.hubs, self.hubs_taken);
-            self.hubs_taken += sets.len();
-            return (taken..self.hubs_taken).map(|at| Some(Place::Agent(hubs[at % hubs.len()]))).collect();
-        }
         let (ends, is_end) = (self.parts[0].stripes.len() as u32, depth == self.shape.levels.len());
         let unsteadiness = |machine| self.incumbents.unsteadiness(Hub { machine, ends, is_end }, self.costs);
         let mut among_members =
@@ -316,7 +308,7 @@ mod tests {
         (
             Tree::new(
                 &leaves,
-                &Shape { levels, ends: Ends::Among(owners), hubs: Vec::new() },
+                &Shape { levels, ends: Ends::Among(owners) },
                 &Costs::default(),
                 &Incumbents::default(),
             ),

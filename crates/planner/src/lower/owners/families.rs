@@ -56,7 +56,7 @@ impl Family {
     pub fn can_have(&self, form: ExchangeForm) -> bool {
         match form {
             ExchangeForm::Direct | ExchangeForm::Striped => true,
-            ExchangeForm::Flat => self.machines() <= 4 * MOST_FLAT_MACHINES,
+            ExchangeForm::Flat => self.machines() <= MOST_FLAT_MACHINES,
             ExchangeForm::Nested => self.machines() >= 4,
         }
     }

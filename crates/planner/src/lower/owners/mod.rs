@@ -86,11 +86,6 @@ impl Owners {
         self.served.get(&(read, machine)).copied()
     }
 
-    /// The shape of the network that has these leaves.
-    pub fn shape_from(&self, leaves: &[Subtree]) -> Option<&Shape> {
-        self.networks.values().find(|it| it.tree.subtrees() == leaves).map(|it| &it.shape)
-    }
-
     fn new_register(&mut self) -> Register {
         self.registers += 1;
         Register(self.registers - 1)
@@ -131,10 +126,6 @@ impl Lowering<'_> {
             let holders = Vec::from_iter(ownable.holders_beside(family).iter().copied().map(Place::Agent));
             let breadth = Breadth::of(&leaves, holders.len());
             Shape::to_holders(breadth, holders, breadth.has_relays(self.choices.prefers_relays))
-        } else if let Some(code @ 100..) = self.choices.owners {
-            let mut idle = self.placement.idle_machines(self.cluster, self.flow.costs);
-            idle.retain(|_| self.choices.owners_on == OwnersOn::Idle);
-            Shape::coded(family.machines(), code as usize, idle)
         } else {
             // Where the form is not possible, it takes the other.
             let is_nested = family.can_have(ExchangeForm::Nested)
