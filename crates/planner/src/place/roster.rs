@@ -40,8 +40,9 @@ const STALLED_FACTOR: f64 = 4.0;
 const STALLED_LATENESS: f64 = 1e-3;
 /// One in this many may then be given none.
 const HOLDERS_FOR_EACH_STALLED: usize = 5;
-/// One parameter machine in this many may be given no shards because its host stalls it.
-const HOLDERS_FOR_EACH_SHUNNED: usize = 8;
+/// One parameter machine in this many may be given no shards because its host stalls it. Of 50 real ones, the same 11 held up
+/// most of the slowest steps for minutes.
+const HOLDERS_FOR_EACH_SHUNNED: usize = 3;
 /// So may up to half of them, if that leaves this many.
 const AMPLE_HOLDERS: usize = 64;
 /// A parameter machine may be given no new variable's shards if its lateness is over this many seconds.
@@ -280,16 +281,17 @@ pub(crate) fn shunned_holders(
     let free_bytes: f64 = holders(cluster).map(|task| task.free_bytes() as f64).sum();
     let (machines, costs) = (machines_of(holders(cluster)), flow.costs);
     let count = machines.len();
+    // A step with long replicas can bear the stalls, and may need every link.
+    let replicated = flow.nodes().filter(|(_, node)| node.replicas.is_some());
+    let borne: f64 = replicated.map(|(id, _)| flow.seconds(id)).sum();
     if 4.0 * bytes > free_bytes {
         BTreeSet::new()
     } else if count < FEWEST_HOLDERS_TO_CHOOSE_AMONG {
-        // A step with long replicas can bear the stalls, and may need every link.
-        let replicated = flow.nodes().filter(|(_, node)| node.replicas.is_some());
-        let least = stalled_lateness(&machines, costs).max(replicated.map(|(id, _)| flow.seconds(id)).sum());
+        let least = stalled_lateness(&machines, costs).max(borne);
         latest(machines, costs, least, count / HOLDERS_FOR_EACH_STALLED)
     } else {
         let most = count.saturating_sub(AMPLE_HOLDERS).clamp(count / HOLDERS_FOR_EACH_SHUNNED, count / 2);
-        latest(machines, costs, SHUNNED_LATENESS, most)
+        latest(machines, costs, SHUNNED_LATENESS.max(borne), most)
     }
 }
 

@@ -527,13 +527,13 @@ fn by_default_the_steadiest_own_and_the_next_have_the_replicas_and_a_repair_leav
 }
 
 #[test]
-fn a_new_table_leaves_out_the_few_holders_that_stall_most_unless_the_plan_is_to_be_wide() {
+fn a_new_table_leaves_out_the_third_of_holders_that_stall_most_unless_the_plan_is_to_be_wide() {
     let step = Ranker { towers: 64, shards: 160, rows: 1 << 20, ..Ranker::FULL }.step();
     let (cluster, costs) = (cluster(160, 64, 4), on_crowded_hosts(2));
     let (_, homes) = plan_with(&step, &cluster, Placer::Cost, &costs).unwrap();
     let holdings = Vec::from_iter(homes[0].chunk_by(|a, b| a.machine == b.machine));
-    assert_eq!(holdings.len(), 35);
-    assert!(holdings.iter().all(|it| it.len() <= 5 && stolen_share(it[0].machine.0) < 0.5));
+    assert_eq!(holdings.len(), 27);
+    assert!(holdings.iter().all(|it| it.len() <= 6 && stolen_share(it[0].machine.0) < 0.5));
     let (wide, _) = plan_with(&step, &cluster, Placer::Wide, &costs).unwrap();
     assert_eq!(wide.machines.values().map(|part| part.tasks.len()).sum::<usize>(), 160 + 64);
 }
