@@ -24,6 +24,7 @@ from stepwise._graph.replicas import (
     replica_count,
     replica_index,
     replicate,
+    unreplicate,
 )
 from stepwise._graph.tensor import Tensor
 from stepwise._graph.update import Update, group
@@ -152,6 +153,7 @@ __all__ = [
     "schedules",
     "serial",
     "serving",
+    "unreplicate",
     "when",
     "while_loop",
 ]  # fmt: skip

@@ -108,6 +108,8 @@ class RandomGraph:
                     a = a - sw.all_gather(b).mean(axis=0)
                 elif crossing < 0.45:
                     self.updates.append(self._write(a, ids, replicated=True))
+                elif crossing < 0.55:
+                    a = sw.tanh(a + sw.unreplicate(lambda x: sw.nn.softmax(x @ self.table.T) @ self.table)(b))
             return a
 
         replicas = self.random.choice([1, 2, 3, 5, 8, 13])

@@ -14,6 +14,9 @@ use crate::wording::{describe_node, section, size, time};
 const NAMED: usize = 3;
 /// A sharded tensor of this size is worth a line if it has to be put together.
 const LEAST_GATHERED_BYTES: u64 = 1 << 20;
+/// For a sharded tensor that replicas need whole.
+pub(crate) const WIDE_LAYER_ADVICE: &str =
+    " in every replica; sw.unreplicate would send the examples to its shards instead";
 
 pub(crate) struct Report<'a> {
     pub flow: &'a Flow<'a>,
@@ -51,8 +54,12 @@ impl Report<'_> {
         let flow = self.flow;
         let large = flow.gathered_values().filter(|&(value, _)| flow.bytes(value) >= LEAST_GATHERED_BYTES);
         let line = |(value, reader): (Value, NodeId)| {
+            let advice = if flow.layout(reader) == Layout::Replicated { WIDE_LAYER_ADVICE } else { "" };
             let (bytes, reader) = (size(flow.bytes(value)), describe_node(flow, reader));
-            format!("{bytes} from {}, because {reader} needs all of it", describe_node(flow, value.node))
+            format!(
+                "{bytes} from {}, because {reader} needs all of it{advice}",
+                describe_node(flow, value.node)
+            )
         };
         large.map(line).collect()
     }

@@ -2,15 +2,16 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use stepwise_graph::ops::Ending;
-use stepwise_graph::{GraphError, NodeId, Op, Pure, UpdateKind};
+use stepwise_graph::{GraphError, NodeId, Op, Pure, UpdateKind, Value};
 use stepwise_program::{Action, Place, TaskId};
 
 use crate::Cluster;
-use crate::flow::Flow;
+use crate::explain::WIDE_LAYER_ADVICE;
+use crate::flow::{Flow, Layout};
 use crate::net::{Net, WireId, Work};
 use crate::place::{Placement, shard_bytes};
 use crate::step_memory::StepMemory;
-use crate::wording::size;
+use crate::wording::{describe_node, size};
 
 /// No tensor counts for more than this, so that sums of wild guesses do not overflow.
 const MOST_COUNTED_BYTES: u64 = 1 << 44;
@@ -27,6 +28,9 @@ struct Usage {
     /// What is written to the task's shards, and what that replaces.
     written_bytes: u64,
 }
+
+/// A sharded tensor that replicas need whole is blamed for a lack of memory unless this many would fit.
+const WIDE_LAYERS_THAT_FIT: u64 = 8;
 
 /// Which tensors a count of memory includes.
 #[derive(Clone, Copy, PartialEq)]
@@ -156,9 +160,17 @@ fn steps_that_fit(
         if usage.peak_bytes > free_bytes {
             let ([needed, free], name) =
                 ([usage.peak_bytes, free_bytes].map(size), &cluster.tasks[position].spec.name);
-            let message = format!(
+            let mut message = format!(
                 "the step does not fit in memory: its tensors would take {needed} at once on {name}, which has {free} free"
             );
+            let is_wide = |&(value, reader): &(Value, NodeId)| {
+                flow.layout(reader) == Layout::Replicated
+                    && flow.bytes(value) >= free_bytes / WIDE_LAYERS_THAT_FIT
+            };
+            if let Some((value, _)) = flow.gathered_values().find(is_wide) {
+                message +=
+                    &format!(". It needs all of the {}{WIDE_LAYER_ADVICE}", describe_node(flow, value.node));
+            }
             return Err(flow.graph.blame(usage.node, message));
         }
         most = most.min(free_bytes.checked_div(usage.peak_with_replaced_bytes).unwrap_or(most).max(1));

@@ -77,6 +77,55 @@ def replicate(
     return replicated
 
 
+def unreplicate(f: Callable[..., Any]) -> Callable[..., Any]:
+    """`f`, run once on the examples of all the replicas that call it. Outside `sw.replicate` it is just `f`.
+
+    Use it for a wide layer with sharded weights, such as a softmax over many classes. The examples then go
+    to the shards, where otherwise all the weights go to every replica and a whole gradient comes back.
+
+    Arguments that differ between replicas are concatenated, and the first of them has a row for each example.
+    So must each result, of which a replica gets its own rows. Gradients are summed as they are outside
+    replicas, so their last bits may differ from those of a plain call.
+    """
+
+    @functools.wraps(f)
+    def once(*args: Any, **kwargs: Any) -> Any:
+        if current.get() is None:
+            return f(*args, **kwargs)
+        joined: list[tuple[Tensor, Tensor]] = []
+
+        def whole(leaf: Any) -> Any:
+            if isinstance(leaf, Ragged):
+                return Ragged(
+                    lengths=whole(leaf.lengths), values=trees.map_leaves(whole, leaf.values, Ragged)
+                )
+            if not isinstance(leaf, Tensor) or leaf.replicas is None:
+                return leaf
+            if leaf.ndim == 0:
+                raise graph_error(
+                    "unreplicate", f"{leaf!r} differs between replicas, and has no rows to join"
+                )
+            joined.append((leaf, join(leaf)))
+            return joined[-1][1]
+
+        def own_rows(result: Any) -> Tensor:
+            rows, (share, examples) = tensor(result, "unreplicate"), joined[0]
+            if rows.replicas is not None:
+                raise graph_error("unreplicate", "the function must get a replica's tensors as arguments")
+            if rows.ndim == 0 or len({rows.shape[0], examples.shape[0]} - {None}) > 1:
+                raise graph_error("unreplicate", f"a result needs a row for each example, unlike {rows!r}")
+            return emit(_SPLIT_BY, [rows, pure("dim", share, axis=0)])
+
+        args, kwargs = trees.map_leaves(whole, (args, kwargs), Ragged)
+        if not joined:
+            raise graph_error("unreplicate", "no argument differs between replicas")
+        with setting(current, None), setting(transfers.current, None):
+            results = f(*args, **kwargs)
+        return _map(own_rows, results)
+
+    return once
+
+
 def rebalance(shares: dict[str, Any], by: str) -> dict[str, Any]:
     """Deals the replicas' examples among them again, by the lengths of the ragged one that has this name."""
     n = _required("balance")
