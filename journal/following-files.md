@@ -70,6 +70,24 @@ At first samples were kept of the last 32 files, the last 32 even ones, and so o
 A search used to build its tables from all the samples that it was given. The index now outlives it, and only the samples of which a witness was seen are judged.
 One rule covers files from nights, from `take`, from a time when files expired, and a change of columns: no segment is taken while a file that should be there has no sample.
 
+## Delta tables
+
+A table is another source of the same records, so the queue, the log, replay and the remedies for bad files are shared. It needs no samples, digests or times.
+
+| How to learn what a commit did | Why not |
+|---|---|
+| Compare the library's lists of files at two versions | Each commit costs the whole table, and a list does not say whether a new file is a compaction's |
+| Go by the operation's name in `history()` | Writers choose those freely. It would be a guess |
+| The change data feed | It gives rows and not files, and most tables have it off |
+| **The library for a version's files and features, and each commit's own JSON for `dataChange`** | Chosen. A look is two requests, however large the table |
+
+A segment has the version that its last file came from, and not the version up to which the log has been read. So a segment that is put back takes its place in the log along, and nothing else needs undoing.
+The second request of a look reads the commit before again. Without it, a table that was deleted and made again would be waited for until it had as many commits, and its first ones skipped.
+A `RESTORE` can bring back a compaction's file as new data with no removal, so that one operation is refused by its name.
+
+`only_new` is refused, and not built on the ledger, which would have to guess what the log states. Partitions are still read from paths, so a file whose path disagrees with the log is refused.
+It has been tried on tables that the `deltalake` package wrote, in a folder and in a scripted bucket, and on none of Spark's.
+
 ## What is left
 
 - A file of under about 20 distinct rows is no evidence, here as in a nightly job.
@@ -77,5 +95,4 @@ One rule covers files from nights, from `take`, from a time when files expired, 
 - Every replica decodes the pages that hold its few rows of a fresh file. With 400 replicas and no page index, that is most of the file each.
 - A segment is not shuffled with others, so a backlog of large files is read a file at a time.
 - A dataset that stops following must be told once what has been read.
-- `sw.data.delta` is not built. It would be another source of records, with the table's version in each. It needs each commit's added and removed files with their `dataChange`, at a cost that does not grow with the table.
 - `drop_remainder` is refused. It would need a segment's last rows to pass into the next.

@@ -10,6 +10,7 @@ import random
 import shutil
 import warnings
 
+import deltalake
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -22,6 +23,8 @@ MOST_ROWS, NIGHTS = 8000, 12
 
 
 class History:
+    opening = staticmethod(sw.data.parquet)
+
     def __init__(self, seed, folder, opener, stack):
         self.random, self.folder, self.names = random.Random(seed), folder, map(str, itertools.count())
         self.open = lambda **how: stack.enter_context(opener(f"history-{seed}-{next(self.names)}", **how))
@@ -44,7 +47,7 @@ class History:
 
     def model(self):
         g = sw.Graph(init=self.init)
-        data = sw.data.parquet(g, "logs", self.folder, {"id": "int64"}, 16, seed=1, window=16, **self.options)
+        data = self.opening(g, "logs", self.folder, {"id": "int64"}, 16, seed=1, window=16, **self.options)
         ids = sw.replicate(data.batch, 2)()["id"]
         return self.session.compile(updates=g.variable("seen", MOST_ROWS, "int64").scatter_add(ids, 1)), data
 
@@ -209,6 +212,53 @@ class Following(History):
         self.save()
 
 
+class InDelta(Following):
+    """The folder is a Delta table, so no merge and no stray file may raise."""
+
+    opening = staticmethod(sw.data.delta)
+
+    def __init__(self, *arguments):
+        History.__init__(self, *arguments)
+        self.options = {"follow": True, "idle_seconds": 0}
+
+    def add_file(self):
+        first, self.rows = self.rows, self.rows + self.random.randrange(30, 90)
+        ids = np.arange(first, self.rows)
+        rows = pa.table({"id": ids, "day": ids % self.random.choice([1, 1, 3])})
+        deltalake.write_deltalake(self.folder, rows, mode="append", partition_by=["day"])
+
+    def own_events(self):
+        return [self.land_during_a_loop, self.land_during_a_loop, self.merge_files]
+
+    def move_file(self):
+        deltalake.DeltaTable(self.folder).create_checkpoint()
+
+    def merge_files(self):
+        self.add_file()
+        optimize = deltalake.DeltaTable(self.folder).optimize
+        optimize.compact() if self.random.random() < 0.5 else optimize.z_order(["id"])
+
+    def copy_file(self):
+        """As a write that never committed."""
+        shutil.copy2(
+            self.random.choice([*self.folder.glob("day=*/*")]), self.folder / "day=0" / next(self.names)
+        )
+
+    def bad_file(self):
+        """A commit that rewrites rows."""
+        self.train()
+        table = deltalake.DeltaTable(self.folder)
+        before = set(table.file_uris())
+        table.update({"id": "id"}, predicate=f"id = {self.random.randrange(self.rows)}")
+        rewritten = [f"*/{it.rpartition('/')[2]}" for it in set(table.file_uris()) - before]
+        self.add_file()
+        with pytest.raises(sw.InvalidRequest, match="changes rows"):
+            self.train()
+        self.model()[1].resume(self.session, already_read=rewritten)
+        self.saves.clear()
+        self.save()
+
+
 @pytest.fixture(autouse=True)
 def short_grace(monkeypatch):
     monkeypatch.setattr(landings, "GRACE_SECONDS", 0.1)
@@ -224,6 +274,13 @@ def test_a_followed_folder_has_each_row_trained_on_once(tmp_path, seed):
 def test_and_so_it_has_on_a_cluster(tmp_path, seed):
     with sw.local(1, 2, read_roots=tmp_path) as cluster, contextlib.ExitStack() as stack:
         Following(seed, tmp_path, cluster.session, stack).run()
+
+
+@pytest.mark.parametrize("seed", range(22))
+def test_and_so_has_a_delta_table(tmp_path, seed):
+    with contextlib.ExitStack() as stack:
+        opener = sw.serial if seed < 20 else stack.enter_context(sw.local(1, 2, read_roots=tmp_path)).session
+        InDelta(seed, tmp_path, opener, stack).run()
 
 
 @pytest.mark.parametrize("seed", range(60))

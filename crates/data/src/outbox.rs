@@ -20,6 +20,8 @@ use crate::{DataError, Result, Roots};
 
 /// The file that stands in a folder until its prediction has finished. Its name makes every reader of Parquet refuse the folder.
 const MARKER: &str = "UNFINISHED.parquet";
+/// Only so much is read of the small file that marks a prediction's folder.
+const MOST_MARKER_BYTES: u64 = 16 << 20;
 /// A prediction's files have this many digits of its token's hash in their names, which tells them from any other's.
 const TAG_DIGITS: usize = 16;
 /// A prediction's batches are kept for so long after its last plan has gone, in case another follows.
@@ -157,7 +159,7 @@ fn write(roots: &Roots, target: &Target, file: u64, batches: Vec<Batch>, _memory
     let batches = Vec::from_iter(batches.iter().map(|it| &it.columns[..]));
     let bytes =
         parquet_of(&target.columns, &batches).map_err(|error| DataError::file(&target.folder, error))?;
-    folder.put_while(&name, bytes.into(), || match folder.get(MARKER)? {
+    folder.put_while(&name, bytes.into(), || match folder.get(MARKER, MOST_MARKER_BYTES)? {
         Some(marker) if marker.starts_with(seal.as_bytes()) => Ok(()),
         _ => Err(DataError::file(
             &target.folder,

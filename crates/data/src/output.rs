@@ -16,8 +16,6 @@ use stepwise_checkpoint::Bucket;
 use crate::object::{blame, classify, wait};
 use crate::{DataError, Result};
 
-/// Only so much is read of the small files that mark a prediction's folder.
-const MOST_MARKER_BYTES: u64 = 16 << 20;
 /// A prediction's file must be in its bucket after this long, or it is made again.
 const LONGEST_UPLOAD: Duration = Duration::from_secs(120);
 
@@ -42,18 +40,18 @@ fn draft_of(name: &str) -> String {
 }
 
 impl Folder {
-    /// A small file, if it is there.
-    pub fn get(&self, name: &str) -> Result<Option<Bytes>> {
+    /// A file, if it is there. One of over `most_bytes` is cut short.
+    pub fn get(&self, name: &str, most_bytes: u64) -> Result<Option<Bytes>> {
         let read = || match &self.held {
             Held::Local(folder) => {
                 let mut bytes = Vec::new();
                 let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
                 let file = File::options().read(true).custom_flags(flags).open(inside(folder, name))?;
-                file.take(MOST_MARKER_BYTES).read_to_end(&mut bytes).map(|_| bytes.into())
+                file.take(most_bytes).read_to_end(&mut bytes).map(|_| bytes.into())
             }
             Held::Bucket(bucket, prefix) => wait(bucket.ask(|| async {
                 let found = bucket.client()?.get(&prefix.clone().join(name)).await.map_err(classify)?;
-                match found.meta.size <= MOST_MARKER_BYTES {
+                match found.meta.size <= most_bytes {
                     true => found.bytes().await.map_err(classify),
                     false => Ok(Bytes::new()),
                 }

@@ -86,7 +86,8 @@ impl Files {
     /// See [`stepwise_data::Folder::get`].
     fn get(&self, py: Python<'_>, folder: String, name: String) -> PyResult<Option<Vec<u8>>> {
         let roots = self.0.clone();
-        Ok(interruptibly(py, move || roots.folder(&folder)?.get(&name))?.map_err(os_error)?.map(Vec::from))
+        let found = interruptibly(py, move || roots.folder(&folder)?.get(&name, u64::MAX))?;
+        Ok(found.map_err(os_error)?.map(Vec::from))
     }
 
     /// See [`stepwise_data::Folder::put`].

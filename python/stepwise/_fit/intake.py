@@ -22,6 +22,7 @@ from stepwise._fit.submitter import Submitter
 from stepwise._session.records import Result
 from stepwise._session.step import CompiledStep
 from stepwise.data import _label_of
+from stepwise.data.commits import Commits
 from stepwise.data.followed import NO_BATCH, OVERTAKEN, Followed, Overtaken, first_page
 from stepwise.data.known import changed_among
 from stepwise.data.landings import LINGER_SECONDS, Landings
@@ -123,8 +124,8 @@ class _Stream:
         is_planned = plan is not None and plan.count_at(standing.log.heads[-1]) is not None
         if self._scout is None or self._scout.failure is not None or not is_planned:
             self.close()
-            landings = Landings(
-                dataset._terms(session), plan if plan and is_planned else standing.log, self._patience
+            landings = dataset._planner(
+                session, plan if plan and is_planned else standing.log, self._patience
             )
             self._scout = _Scout(landings, dataset, self._patience, self._news)
         self._scout.ask_beyond(self._count)
@@ -218,7 +219,9 @@ class _Stream:
 class _Scout:
     """The thread that looks at a folder and plans. It does nothing that must be waited for."""
 
-    def __init__(self, landings: Landings, dataset: Followed, patience: float, news: threading.Event) -> None:
+    def __init__(
+        self, landings: Landings | Commits, dataset: Followed, patience: float, news: threading.Event
+    ) -> None:
         self.landings, self._dataset, self._patience, self._news = landings, dataset, patience, news
         self.leftovers: list[str] | None = None
         """As `Landings` gives them, while the dataset has been idle for long enough."""

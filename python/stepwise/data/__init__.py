@@ -21,7 +21,7 @@ from stepwise.data.columns import (
 from stepwise.data.dataset import Dataset
 from stepwise.data.dataset import _label_of as _label_of
 from stepwise.data.followed import Followed
-from stepwise.data.opening import parquet
+from stepwise.data.opening import delta, parquet
 
 __all__ = [
     "Bag",
@@ -30,6 +30,7 @@ __all__ = [
     "Followed",
     "bag",
     "column",
+    "delta",
     "hash_ids",
     "hashed",
     "key",

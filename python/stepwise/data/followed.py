@@ -16,8 +16,11 @@ from stepwise._ops.creation import arange
 from stepwise._ops.layout import size
 from stepwise.data import heritage, passes, survey, taken
 from stepwise.data.columns import Column
+from stepwise.data.commits import Commits, Source
 from stepwise.data.dataset import Dataset, Options, Order
+from stepwise.data.delta_table import DeltaTable
 from stepwise.data.known import Known, Terms, Whole, survey_each
+from stepwise.data.landings import Landings
 from stepwise.data.ledger import Ledger, hash_of
 from stepwise.data.listing import BadFiles, Place
 from stepwise.data.outset import Outset, Standing, explained
@@ -43,10 +46,11 @@ class Following:
     pattern: tuple[str, ...]
     idle_seconds: float | None
     plain_files: bool
+    table: DeltaTable | None = dataclasses.field(compare=False)
 
 
 class Followed(Dataset):
-    """A dataset whose files are committed with the steps. Make one with `sw.data.parquet(follow=True)`."""
+    """A dataset whose files are committed with the steps. `follow=True` makes one."""
 
     def __init__(
         self,
@@ -91,7 +95,10 @@ class Followed(Dataset):
                     raise Refusal(f"would take {name} twice")
                 group.append(found)
             if group:
-                log = log.with_tail(len(log.records), [known.segment(terms, log.end(), group)[0]])
+                record = known.segment(terms, log.end(), group)[0]
+                log = log.with_tail(
+                    len(log.records), [record._replace(source=Source() if terms.table else ())]
+                )
                 self._move_to(session, standing, standing._replace(log=log), f"{session.run}/")
         return log.end() - standing.position
 
@@ -194,7 +201,12 @@ class Followed(Dataset):
         following, lanes, size = self._following, self._lanes or 1, self._order.batch_size
         window = max(self._order.window, size // lanes)
         flags = self._options.files_expire, self._options.compare_data, following.plain_files
-        return Terms(following.place, self.columns, size, lanes, window, *flags, check)
+        return Terms(following.place, self.columns, size, lanes, window, *flags, following.table, check)
+
+    def _planner(self, session: Session, log: Log, patience: float) -> Landings | Commits:
+        """What adds the records that are to follow these."""
+        terms = self._terms(session)
+        return Landings(terms, log, patience) if terms.table is None else Commits(terms, terms.table, log)
 
     def _first_plan(self) -> Plan:
         return Plan(0, self._pass(), _no_files(0, {})._replace(is_planned=False))

@@ -10,12 +10,20 @@ from typing import Any, NamedTuple
 
 from stepwise.data import survey
 from stepwise.data.columns import Column
+from stepwise.data.delta_table import DeltaTable
 from stepwise.data.evidence import Digest
 from stepwise.data.ledger import hash_of, kind_in
 from stepwise.data.listing import BadFiles, Place
 from stepwise.data.passes import with_meanings
 from stepwise.data.survey import File, Survey
 from stepwise.data.taken import Record, Spelling
+
+SURVEYED_AHEAD = 256
+"""A loop that follows a folder reads the footers of so many files before their turn."""
+SEGMENT_BYTES = 12 << 10
+"""Files join a segment until their entries take this much of the queue."""
+_ENTRY_BYTES = 64
+"""What a file takes in the queue beside its name."""
 
 
 class Terms(NamedTuple):
@@ -29,6 +37,8 @@ class Terms(NamedTuple):
     files_expire: bool
     compare_data: bool
     plain_files: bool
+    table: DeltaTable | None
+    """Its log says which files are new, if there is one."""
     check: Callable[[Survey], None]
     """Refuses meanings that other datasets, or the model's sources, have otherwise."""
 
@@ -59,6 +69,21 @@ def survey_each(
         partitions = [it for it in f"{place.folder}/{file.name}".split("/")[:-1] if "=" in it]
         found.append(Whole(file._replace(digest=hash_of([partitions, file.footer, ends])), surveyed))
     return found
+
+
+def group_of(terms: Terms, ready: Sequence[Whole], has_lingered: bool) -> Sequence[Whole]:
+    """The first files, as far as each replica has them in one window; or none, if they are to wait for more.
+
+    So the first batch reads them all, and a bad one fails it before any of the others is trained on.
+    """
+    rows = size = 0
+    for at, whole in enumerate(ready):
+        size += len(json.dumps(whole.file.name)) + _ENTRY_BYTES
+        is_full = rows + whole.file.rows > terms.lanes * terms.window and rows >= terms.lanes
+        if rows and (is_full or size > SEGMENT_BYTES):
+            return ready[:at]
+        rows += whole.file.rows
+    return ready if rows >= (terms.lanes if has_lingered else max(terms.lanes, terms.batch_size)) else []
 
 
 def changed_among(place: Place, files: Sequence[File]) -> list[File]:

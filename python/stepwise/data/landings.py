@@ -6,15 +6,13 @@ Rule: a file is trained on once, or is passed over because its rows have been, o
 from __future__ import annotations
 
 import heapq
-import json
 import time
-from collections.abc import Iterator
 from typing import NamedTuple
 
 from stepwise import _core
 from stepwise.data import listing, survey, tables
 from stepwise.data.evidence import Evidence
-from stepwise.data.known import Known, Terms, Whole, changed_among, survey_each
+from stepwise.data.known import SURVEYED_AHEAD, Known, Terms, Whole, changed_among, group_of, survey_each
 from stepwise.data.ledger import Entry, Status
 from stepwise.data.links import Links
 from stepwise.data.listing import BadFiles
@@ -23,18 +21,12 @@ from stepwise.data.survey import File, Survey
 from stepwise.data.taken import Log, Record
 from stepwise.errors import StepFailed
 
-SURVEYED_AHEAD = 256
-"""A loop that follows a folder reads the footers of so many files before their turn."""
-SEGMENT_BYTES = 12 << 10
-"""Files join a segment until their entries take this much of the queue."""
 LINGER_SECONDS = 0.5
 """Followed files that would not fill a batch wait this long for others."""
 GRACE_SECONDS = 2.0
 """A followed file that seems to be a copy, or to replace others, is given so long to turn out to be moved."""
 LONGEST_RETRY_SECONDS = 1.0
 """A followed file with no footer is opened again this often at least."""
-_ENTRY_BYTES = 64
-"""What a file takes in the queue beside its name."""
 _EMPTY = "it is empty, so it may be a mark, or may have yet to be written"
 _SAY_WHICH = (
     "If its rows have been trained on, delete it, or name it in the dataset's resume(session, "
@@ -288,19 +280,18 @@ class Landings:
     def _segment(self, linger: float) -> Record | None:
         if not self._ready:
             return None
-        terms, now, group = self._terms, time.monotonic(), list(self._group())
+        terms, now = self._terms, time.monotonic()
+        first, (_, since) = next(iter(self._ready.items()))
         if self._gone:
-            if now - max(min(self._gone.values()), self._ready[group[0].file.name][1]) < GRACE_SECONDS:
+            if now - max(min(self._gone.values()), since) < GRACE_SECONDS:
                 return None
             raise Refusal(
-                f"has new files such as {group[0].file.name} while {len(self._gone)} that it has taken are "
+                f"has new files such as {first} while {len(self._gone)} that it has taken are "
                 f"gone, such as {min(self._gone)}, so they may be a compaction of those. "
                 f"{SAY_WHAT_WAS_READ}. If old files are only deleted, and never merged into others, pass "
                 "files_expire=True"
             )
-        rows, is_all = sum(it.file.rows for it in group), len(group) == len(self._ready)
-        is_early = rows < terms.batch_size and now - self._ready[group[0].file.name][1] < linger
-        if is_all and (rows < terms.lanes or is_early):
+        if not (group := group_of(terms, [it[0] for it in self._ready.values()], now - since >= linger)):
             return None
         record, found = self._known.segment(terms, self.log.end(), group)
         if not terms.files_expire:
@@ -339,20 +330,6 @@ class Landings:
                 f"{SAY_WHAT_WAS_READ}. If files may repeat rows, and are never merged, pass files_expire=True"
             )
         return segment
-
-    def _group(self) -> Iterator[Whole]:
-        """The next files, as far as each replica has them in one window.
-
-        So the first batch reads them all, and a bad one fails it before any of the others is trained on.
-        """
-        terms, rows, size = self._terms, 0, 0
-        for whole, _ in self._ready.values():
-            size += len(json.dumps(whole.file.name)) + _ENTRY_BYTES
-            is_full = rows + whole.file.rows > terms.lanes * terms.window and rows >= terms.lanes
-            if rows and (is_full or size > SEGMENT_BYTES):
-                return
-            rows += whole.file.rows
-            yield whole
 
 
 def _retry_after(doubt: _Doubt) -> float:

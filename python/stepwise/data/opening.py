@@ -1,11 +1,12 @@
-"""`sw.data.parquet`: its arguments, and what is refused before any step."""
+"""`sw.data.parquet` and `delta`: their arguments, and what is refused before any step."""
 
 from __future__ import annotations
 
+import dataclasses
 import numbers
 import os
 from collections.abc import Iterable, Mapping
-from typing import Any, Literal
+from typing import Any, Literal, cast
 
 from stepwise._graph.arguments import as_int, as_seed
 from stepwise._graph.graph import Graph
@@ -13,8 +14,51 @@ from stepwise._graph.origin import graph_error
 from stepwise.data import listing, passes, survey
 from stepwise.data.columns import Column, column
 from stepwise.data.dataset import Dataset, Options, Order
+from stepwise.data.delta_table import DeltaTable
 from stepwise.data.followed import Followed, Following
 from stepwise.data.listing import BadFiles
+
+
+@dataclasses.dataclass(frozen=True)
+class _InDelta:
+    """A location that stands for the files of a table."""
+
+    root: str | os.PathLike[str]
+    version: int | None
+
+
+def delta(
+    graph: Graph,
+    name: str,
+    location: str | os.PathLike[str],
+    columns: Mapping[str, Column | Any],
+    batch_size: int,
+    *,
+    version: int | None = None,
+    **options: Any,
+) -> Dataset:
+    """The examples in a Delta Lake table. It needs the `deltalake` package, and takes `parquet`'s arguments.
+
+    With `follow=True` it trains on the table's present rows, and then on those that each commit appends.
+    Compactions are passed over. A commit that changes rows is refused, and so is one that only deletes some,
+    unless `files_expire=True`. For `only_new`, pass `follow=True, idle_seconds=0`.
+
+    Args:
+        graph: The graph whose steps will read it.
+        name: Its variables' names begin with `NAME/`.
+        location: The table's folder, or its `s3://bucket/prefix`.
+        columns: As for `parquet`.
+        batch_size: As for `parquet`.
+        version: By default the latest is read. Name one if the program may be run again while others write.
+        **options: As for `parquet`.
+    """
+    operation = f"dataset {name!r}"
+    if options.get("only_new") and not options.get("follow"):
+        raise graph_error(operation, "for a table's new rows, pass follow=True, idle_seconds=0")
+    if version is not None and options.get("follow"):
+        raise graph_error(operation, "follow begins at the latest version, so it takes none")
+    version = None if version is None else as_int(version, operation, "the version", range(2**63))
+    return parquet(graph, name, cast("Any", _InDelta(location, version)), columns, batch_size, **options)
 
 
 def parquet(
@@ -107,12 +151,17 @@ def parquet(
         )
     following = None
     try:
+        table = DeltaTable(location.root, wanted) if isinstance(location, _InDelta) else None
         if follow:
-            place = listing.place_of(location)
-            following = Following(place, place.pattern, idle_seconds, bool(plain_files))
+            place = listing.place_of(location) if table is None else table.place
+            if table is not None:
+                table.head()
+            following = Following(place, place.pattern, idle_seconds, bool(plain_files), table)
             found = survey.settle(place, {}, wanted)
+        elif table is not None and isinstance(location, _InDelta):
+            found = survey.take(table.listing(location.version), wanted, sequence.is_by_time)
         else:
-            found = survey.take(location, wanted, sequence.is_by_time, bool(plain_files))
+            found = survey.take(listing.find(location, bool(plain_files)), wanted, sequence.is_by_time)
         for other in (data for data in graph._datasets if data.name != name):
             survey.compare(found, other._survey, other.name)
     except (OSError, BadFiles) as error:

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, NamedTuple
 
 from stepwise import _core
-from stepwise.data import listing, passes, survey
+from stepwise.data import commits, listing, passes, survey
 from stepwise.data.heritage import Heritage
 from stepwise.data.known import Known, Terms, Whole, survey_each
 from stepwise.data.ledger import LOCATION, Ledger, Status
@@ -85,18 +85,27 @@ class Outset(NamedTuple):
         folder = self.terms.place.folder
         if next((it.folder for it in reversed(log.records) if it.folder), None) != folder:
             log = log.with_tail(len(log.records), [Record(log.end(), folder=folder)])
+        if (table := self.terms.table) and not any(it.files or it.source for it in log.records):
+            source = commits.Source(*table.head(), is_whole=True)
+            log = log.with_tail(len(log.records), [Record(log.end(), source=source)])
         if self.already_read is not None:
-            log = log.with_tail(len(log.records), self._vouched(log))
+            records = self._vouched(log) if table is None else [commits.vouched(table, log, self._named)]
+            log = log.with_tail(len(log.records), records)
         return Standing(position, self.this, heritage.token or own.followed, log, own.state)
 
     def _after_nights(self, state: State, heritage: Heritage, own: Log) -> Log:
         """A log that passes over the files which passes have finished."""
         is_followed, terms = state.last.contents == FOLLOWED, self.terms
-        names = [] if state.is_new() and not heritage.renamed else sorted(self._present())
+        source = None if terms.table is None else commits.Source(*terms.table.head(), is_whole=True)
+        if state.is_new() and not heritage.renamed:
+            names = []
+        else:
+            names = sorted(terms.table.files(source.version) if terms.table and source else self._present())
         whole = [it for it in survey_each(terms.place, names, terms.columns) if isinstance(it, Whole)]
         found = survey.settle(terms.place, {it.file.name: it.surveyed for it in whole}, terms.columns)
         found = found._replace(present=frozenset(f"{found.folder}/{it}" for it in names))
-        flags = True, terms.files_expire, True
+        # A table's files go because they are merged, whatever else expires.
+        flags = True, terms.files_expire and source is None, True
         wanted = passes.Wanted(found, self.this, 0, int, *flags, Sampler(found, terms.columns))
         read = None if self.already_read is None else self._matches(names)
         at = None if read is None else [at for at, it in enumerate(whole) if it.file.name in read]
@@ -108,7 +117,7 @@ class Outset(NamedTuple):
         files = tuple(whole[at].file for at in finished)
         nightly = tuple((it.footer, it.contents, it.status == Status.FINISHED) for it in elsewhere)
         record = Record(state.position, 0, files, (), tuple(meanings.items()), nightly=nightly)
-        return Log().with_tail(0, [record._replace(folder=terms.place.folder)])
+        return Log().with_tail(0, [record._replace(folder=terms.place.folder, source=source or ())])
 
     def _checked(self, log: Log, position: int, is_alike: bool) -> Log:
         """With the segments that have batches left held to their files as they are now."""
@@ -173,11 +182,7 @@ class Outset(NamedTuple):
     def _vouched(self, log: Log) -> list[Record]:
         """A record that passes over what the program has named, and lets go of what has gone or changed."""
         known, present = Known(log.records), self._present()
-        for pattern in self.already_read or ():
-            if not self._replace(already_read=[pattern])._matches([*present, *known.files]):
-                raise Refusal(
-                    f"has no file that {pattern!r} matches, by its path from {self.terms.place.folder}"
-                )
+        self._named([*present, *known.files])
         read = self._matches(list(present))
         same = {it for it, file in known.files.items() if present.get(it) == file.stamp} - known.excused
         names = sorted(it for it in present.keys() - same if it in read or known.is_expected(it))
@@ -194,6 +199,15 @@ class Outset(NamedTuple):
             if files or excused or not log.records
             else []
         )
+
+    def _named(self, names: list[str]) -> set[str]:
+        """As `_matches`, but each pattern must have one."""
+        for pattern in self.already_read or ():
+            if not self._replace(already_read=[pattern])._matches(names):
+                raise Refusal(
+                    f"has no file that {pattern!r} matches, by its path from {self.terms.place.folder}"
+                )
+        return self._matches(names)
 
     def _matches(self, names: list[str]) -> set[str]:
         patterns, named = self.already_read or (), set(names)

@@ -67,9 +67,9 @@ class Survey(NamedTuple):
     """What each column takes in the file with the most rows."""
 
 
-def take(location: Any, columns: Mapping[str, Column], is_by_time: bool, are_plain: bool) -> Survey:
+def take(place: listing.Listing, columns: Mapping[str, Column], is_by_time: bool) -> Survey:
     """Reads the footers. Raises `OSError` or `BadFiles`."""
-    reader, folder, names, named, present = place = listing.find(location, are_plain)
+    reader, folder, names, named, present = place
     names = sorted(names, key=naturally) if is_by_time else names
     wanted = json.dumps([kind._encode(name) for name, kind in columns.items()])
     found = dict(zip(names, json.loads(reader.survey(folder, names, wanted)), strict=True))

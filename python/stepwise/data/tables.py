@@ -142,6 +142,6 @@ def _unsettled(listed: Iterable[str], folders: set[str]) -> list[str]:
 def _refusal(place: str, kind: str) -> str:
     return (
         f"{place} belongs to {kind}, whose files may hold rows that were deleted, replaced or never "
-        "committed. Read it with a library for that format, and write the rows that you want to a plain "
-        "folder of Parquet files"
+        f"committed. {'Give its root to sw.data.delta. Or else r' if 'Delta' in kind else 'R'}ead it with a "
+        "library for that format, and write the rows that you want to a plain folder of Parquet files"
     )

@@ -55,6 +55,8 @@ class Record(NamedTuple):
     """A ledger's files that the folder lacked: each one's footer and contents, and if it was finished."""
     spellings: tuple[Spelling, ...] = ()
     """Those that no earlier record has."""
+    source: tuple[Any, ...] = ()
+    """If any, how far a table's log has been followed, as a `Source`."""
 
     @property
     def end(self) -> int:
