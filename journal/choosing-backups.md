@@ -104,6 +104,6 @@ The full-size job was not timed on one box, calm or stalled, and its variations 
 ## Not done
 
 - An owner that dies or stalls is not covered, and ends an epoch as before. A model on recorded stalls gave spare owners 2% once owners are the steadiest, so they were not built.
-- No backups are chosen above 128 machines. A host of a relay needs its guest's links too, and a repair, which chooses hosts afresh, made 15,590 new links beside 26,280. Hosts should be siblings in the tree, and be kept in the precedent.
+- No backups are chosen above 128 machines. A host of a relay needs its guest's links too, and a repair, which chooses hosts afresh, made 15,590 new links beside 26,280. Hosts should be siblings in the tree, and be kept in the precedent. [That has since been done](hundreds-of-machines.md).
 - A step with no replicas, such as `irregular`, gets none unasked. A part is seen to be late only beside others like it.
 - The forecast is 1.7 times too high on 25 machines, and its lateness too low on 50. A sleeping thread does not see a machine that is late in receiving.
