@@ -12,7 +12,8 @@ use stepwise_tensor::{DType, Result, Tensor, TensorError, sum};
 
 use super::inputs::expect;
 use super::layer::Shelf;
-use super::past::{Bytes, Overwritten, Wanted};
+use super::past::{Bytes, Overwritten};
+use super::wanted::Wanted;
 use super::{Shard, Value, Volume, Write};
 
 /// One of them, part of the way through.

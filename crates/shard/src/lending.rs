@@ -6,7 +6,8 @@ use stepwise_protocol::Version;
 use stepwise_protocol::coverage::Probe;
 use stepwise_tensor::Tensor;
 
-use super::past::{Overwritten, Wanted};
+use super::past::Overwritten;
+use super::wanted::Wanted;
 use super::{Shard, Value};
 
 /// Up to one row in this many is put beside a tensor at once. For more, it is copied.

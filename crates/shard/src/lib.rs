@@ -32,6 +32,7 @@ mod tests;
 mod unsent;
 mod update;
 mod value;
+mod wanted;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -53,7 +54,7 @@ pub use self::large_update::LargeUpdate;
 use self::layer::Shelf;
 pub use self::layer::{FirstRows, Origin, Volume};
 pub use self::marks::Marks;
-use self::past::{Overwritten, SpareRoom, Wanted};
+use self::past::{Overwritten, SpareRoom};
 pub use self::selection::{COMPACTION_CYCLE, COMPACTION_SLICES, Run, Selection};
 pub use self::shelving::{Candidate, Old, OldBytes};
 use self::snapshot::Snapshot;
@@ -61,6 +62,7 @@ pub use self::sparse::Packing;
 pub use self::unsent::RowBatch;
 use self::unsent::Unsent;
 pub use self::value::Value;
+use self::wanted::Wanted;
 
 /// A write reserves no room in this many snapshots, which are enough for a restore point and a save. They are counted as they grow.
 const UNRESERVED_SNAPSHOTS: usize = 2;

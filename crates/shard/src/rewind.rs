@@ -2,8 +2,9 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::past::{Overwritten, Wanted, copy_row, gather};
+use super::past::Overwritten;
 use super::snapshot::Snapshot;
+use super::wanted::{Wanted, copy_row, gather};
 
 /// Turns `out`, which holds `rows` of the newest version, into the same rows of an older one.
 pub(super) fn rewind_rows<'a>(

@@ -8,7 +8,8 @@ use stepwise_protocol::coverage::Probe;
 use stepwise_tensor::{Result, Tensor, is_in_pool};
 
 use super::layer::Shelf;
-use super::past::{Overwritten, Wanted};
+use super::past::Overwritten;
+use super::wanted::Wanted;
 use super::{Shard, Value, Volume, unreadable};
 
 /// A pinned version that takes less memory than this is not worth a file.

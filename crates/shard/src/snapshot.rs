@@ -16,8 +16,9 @@ use stepwise_tensor::{Result, Tensor, prefetch, prefetch_end};
 use super::bitmap::Bitmap;
 use super::growth::Growth;
 use super::layer::{Shelf, Volume};
-use super::past::{Overwritten, Wanted, copy_row};
+use super::past::Overwritten;
 use super::value::Value;
+use super::wanted::{Wanted, copy_row};
 
 /// A snapshot keeps its old values in blocks, each for about this many consecutive rows of those that the shard has in memory.
 const BLOCK_ROWS: usize = 1024;

@@ -10,7 +10,7 @@ use stepwise_tensor::{Result, Tensor};
 
 use super::Shard;
 use super::bitmap::Bitmap;
-use super::past::Wanted;
+use super::wanted::Wanted;
 
 /// The rows that one stream's receiver lacks.
 pub(super) struct Unsent {

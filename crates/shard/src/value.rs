@@ -5,7 +5,8 @@ use std::ops::Range;
 use stepwise_tensor::{DType, Result, Tensor, TensorError, copy_row, ensure};
 
 use super::layer::{Base, FirstRows, Origin, Overlay, Shelf, View, Volume};
-use super::past::{self, Overwritten, Wanted};
+use super::past::Overwritten;
+use super::wanted::{self, Wanted};
 
 /// How much is copied at a time between values that are not tensors.
 const MOVED_BYTES: usize = 1 << 20;
@@ -307,7 +308,7 @@ impl Value {
     #[inline]
     pub(super) fn gather(&self, rows: &[usize], out: &mut [u8]) -> Result<()> {
         match &self.0 {
-            Form::Whole(tensor) => past::gather(tensor, rows, out),
+            Form::Whole(tensor) => wanted::gather(tensor, rows, out),
             Form::Layered(it) => it.layer.copy(rows, out, true)?,
         }
         Ok(())

@@ -14,7 +14,7 @@ use super::log::{HEADER_BYTES, Key, Log};
 use super::volume::{Volume, lock};
 use crate::bitmap::Bitmap;
 use crate::disk::Device;
-use crate::past::Wanted;
+use crate::wanted::Wanted;
 
 /// So many listed rows are looked for together, and so many records read.
 const AT_ONCE: (usize, usize) = (16_384, 256);

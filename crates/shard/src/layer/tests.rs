@@ -392,7 +392,7 @@ fn a_scan_of_an_aged_log_reads_whole_segments() {
     value.put(rows.iter().map(|(row, bytes)| (*row, &bytes[..])));
     value.assert_invariants();
     let (before, mut out) = (disk.transfers(), vec![0; MANY / 8 * 8]);
-    value.copy(&crate::past::Wanted::Range(0..MANY / 8), &mut out).unwrap();
+    value.copy(&crate::wanted::Wanted::Range(0..MANY / 8), &mut out).unwrap();
     assert!(out.as_chunks().0.iter().map(|it| usize::from_le_bytes(*it)).eq(0..MANY / 8));
     assert!(disk.transfers() - before < MANY / 8 / 3, "{}", disk.transfers() - before);
 }
