@@ -116,7 +116,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Remedies on trial: hand-overs, slow links and frozen tasks](remedies-on-trial.md)
 - [Why healthy tasks were given up at the start](starting-from-a-fresh-file.md)
 - [The bad night with everything in place, and the second copy's price](the-night-in-full.md)
-- [Rows on disk](rows-on-disk.md), [rows that were never written](unwritten-rows.md), and [the true size on disk](the-true-size-on-disk.md)
+- [Rows on disk](rows-on-disk.md), [rows that were never written](unwritten-rows.md), [one way to disk](one-way-to-disk.md), and [the true size on disk](the-true-size-on-disk.md)
 
 ## Running it
 

@@ -126,13 +126,25 @@ So a machine is offered 12 GB of rows, and 1.2 TB needs at least 100 of them, wi
 
 A load on one box, where the store and the log share a disk, went from 330 to 480 MB/s once its writes in flight followed the cache's memory and not the log's size. That is an eighth of a bare read there. A task of 375 MB peaked at 117.
 
+## A cleverer cache gains nothing
+
+With [old versions on shelves](one-way-to-disk.md), the same eighth ran at 1,448 steps a minute, with no save and a peak of 57 MB. That was on three cores of a box with a load of 60 to 80, and took 70 core-ms a step, so the processor held it back and it says little of the disk's share.
+By one task's bytes, a step made about 4,100 reads. Against the limit's 3,500, a disk that was never idle would give 85%.
+
+A model of one task had the same ids, the clock, and 14 steps of reading ahead. These are its misses a step, over the first 500 steps and the last 500 of 2,000:
+
+| Ids in the cache | The clock | With 4 steps ahead | New rows leave first, from a twentieth of the cache | The same, remembering who left | The clock, with drift | Remembering, with drift |
+|---|---|---|---|---|---|---|
+| 64,000, as now | 965, 909 | 963, 908 | 1,181, 897 | 988, 897 | 1,086, 1,073 | 1,141, 1,104 |
+| 128,000 | 760, 665 | 760, 665 | 970, 674 | 810, 613 | 834, 824 | 881, 835 |
+
+So the clock stays. What stands in the way is the cache's size: 17 MB of a task's 62.5, beside 22 of heap, with the indexes, and 8 of shared region. Twice the cache would save a quarter of the reads. Of that, only the indexes grow with a task.
+
 ## What is missing
 
-- **Old versions still use the old spilling** (`shard::{spill, eviction, replaced}`, `executor/memory`), to `TMPDIR`. A snapshot should become a column of the same cache. The old code also serves tasks with no `--disk`, whole values that steps replace, and
-  each user's share of the disk, so all three need a place in the log first.
-- **A step cannot use all the rows of a shard that is larger than its task's memory,** and a `session.write` of over a sixty-fourth of a shard goes through the old spilling, which refuses over four times the memory. Both need to go in slices, as does `top_k`.
+- **A step cannot reduce or recompute all the rows of a shard that is larger than its task's memory,** as `sw.norm` and a decay do. It is refused as it runs. A formula pulls its slices in one call, and would have to be resumable, as a search is.
+- A large `session.write` puts its new rows in a file before it writes them, so it needs the disk for them twice, and for [the old ones](one-way-to-disk.md).
 - **Steps do not resume on the rows that they need** while the rest of a shard loads, and a load could begin during the leader's 45 s of grace.
 - A save reads the disk on the task's own thread. On the real machines one had not ended after 10 s.
-- Agents on one disk each count all of it, and the status does not tell disk from memory.
+- Agents that are started by hand on one disk must be told their shares (`--disk-share`), since the first cannot know of the others. The status has each task's room of both kinds, but not how much of its shards is in memory.
 - A join of shards that came to a task while another copy of their rows was there still copies them in one turn. A new copy of a plain table stores every row.
-- The simulator's disks flip bits, drop writes and fail reads. Full and stalled ones are tested only on real processes, beneath the real driver (`tests/cluster/faulty_disks.py`).

@@ -49,9 +49,33 @@ A table that is full gains nothing, and one task still admits all keys. Admittin
 
 Compiling 400 tables by key took 12 times as long as 400 plain ones. Asking the graph once for all tables' updates removed a square that was about a sixth of that, and one run then gave 6.5. The rest is fifty operations and eleven variables a table, built in Python and planned.
 
+### Measured again
+
+On three cores of a busy box, optimized without LTO:
+
+| | Measured | What stands in the way |
+|---|---|---|
+| A step with 10 million keys, in turns | 15.8 to 16.6 ms at 2^31, and 9.1 to 10.1 at 2^24. The parameter tasks take 19 to 21 core-ms against 5 to 6.5, so more cores may widen it | With 4 million keys, the index took 35% of their time and the rows 20%, nearly all of it in prefetches that miss. Marks took 15%. Asking the allocator for huge pages showed no gain |
+| `evict_idle` on a full table of a million rows, with 30% of new keys | 2.1 to 2.2 times a step without it, and 3.1 to 3.3 times when it really evicts | Routing eight stamps for each bucket takes 28% of the time. Testing trained slots by bucket, and not by row, showed no gain and was dropped |
+| Compiling 400 tables by key | 6.0 and 7.1 times 400 plain ones: 1.7 and 2.0 s | Half is in Python and half in the leader. No function of the former has over 8% |
+
+## A search in slices
+
+`top_k` was `queries @ weight.T` and a mask of every row. So it needed a score for each row of the capacity, and the whole shard in memory.
+
+| Option | Why not, or why |
+|---|---|
+| Make it a formula, which already runs in slices | A formula takes the shard as a tensor, goes along the first axis only, and would make 275 GB of rows that have no key |
+| List the keys' rows, look them up, and rank them on a compute task | Every row crosses the network and is in memory at once |
+| Recognize `sw.top_k(queries @ table.T)` in the planner | Its values are taken from all the scores afterwards, and it would be one more guess at intent |
+| **An operation, `best_rows`, that each shard does in turns of 2 MB** | Chosen. Each shard of the keys lists the slots that count, from only its written buckets, for the table's shards that overlap it |
+
+It gives only ids. The scores come of looking those rows up, which gives them a gradient, and the tests find the same bits as a ranking of all scores. Its inputs are ordinary reads, so the serial run and the order of versions needed nothing new. The planner counts no bytes for a read that
+is only searched. The first try forgot that, and was refused for 155 GB.
+
 ## What is missing
 
-- `top_k`, `grow`, a read of the whole table and a one-file export still go by the capacity. The first two are refused at 2^31 with a `PlacementError`.
+- `grow`, a read of the whole table and a one-file export still go by the capacity. The first is refused at 2^31 with a `PlacementError`, and the last writes every row.
 - A warm start is elastic only from an elastic table of the same capacity.
 - The leader does not move an elastic table's shards to tasks that have more room.
 - Cutting a packed or an elastic shard in memory copies its rows in one turn.
