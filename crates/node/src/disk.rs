@@ -26,9 +26,11 @@ const PAGE_BYTES: usize = 4096;
 const DEPTH: usize = 128;
 /// The size of most of them, at most.
 const TRANSFER_BYTES: usize = 16 << 10;
-/// So many more may be as large as this, for loads and saves. Each transfer costs the kernel as much as copying 100 KB.
+/// So many more may be large, for loads and saves. Each transfer costs the kernel as much as copying 100 KB.
 const LARGE_TRANSFERS: usize = 8;
+/// The size of those.
 const LARGE_TRANSFER_BYTES: usize = 256 << 10;
+/// How many transfers of both sizes a task has at its disk at once.
 const SLOTS: usize = DEPTH + LARGE_TRANSFERS;
 /// A file grows by a sixteenth of its size at a time, or by this much if that is more.
 const LEAST_GROWTH_BYTES: u64 = 4 << 20;
