@@ -21,6 +21,8 @@ const WAKES_A_STEP: f64 = 4.0;
 const NOISE_ON_ONE_HOST: f64 = 0.3e-3;
 /// Stalls explain waits of up to this many times their own lateness, since their mean is slow to follow them.
 const WAITS_FOR_STALLS: f64 = 10.0;
+/// Waits of less than this share of a step come and go with each heartbeat, and plans would follow that noise.
+const LEAST_SHARE_OF_WAITS: f64 = 0.1;
 /// A parameter machine's stalls stand out if they are this many times the median one's, and this many seconds of lateness.
 const STALLS_STAND_OUT: (f64, f64) = (4.0, 1e-3);
 /// It takes only this share of that if the steps are known to wait for it.
@@ -29,15 +31,17 @@ const SHARE_BESIDE_WAITS: f64 = 0.4;
 const LEAST_SHARE_OF_A_STEP: f64 = 0.05;
 
 impl Context {
-    pub(super) fn measure_machines(&mut self) {
+    pub(super) fn measure_machines(&mut self, works: &BTreeMap<MachineId, Work>) {
         let (connected, waits) = (|| self.members.by_connection.values().copied(), &self.health.waits);
         // One host's stalls stop all its machines at once, so none of them is to blame.
         let common = self.is_on_one_host().then(|| median(connected().map(|it| self.stalls_of(it))));
-        let usual_wait = median(connected().filter_map(|it| waits.of(it)));
+        let usual_wait = waits.usual(connected());
         let measure = |machine| {
             let stalls = (self.stalls_of(machine) - common.map_or(0.0, |it| it + NOISE_ON_ONE_HOST)).max(0.0);
-            let waited =
-                waits.of(machine).map_or(0.0, |it| (it - usual_wait).clamp(0.0, WAITS_FOR_STALLS * stalls));
+            let least =
+                works.get(&machine).map_or(0.0, |work| LEAST_SHARE_OF_WAITS * work.step.as_secs_f64());
+            let waited = waits.of(machine).map(|it| it - usual_wait).filter(|&it| it >= least);
+            let waited = waited.map_or(0.0, |it| it.min(WAITS_FOR_STALLS * stalls));
             let lag = self.health.straggler(machine).map(|it| it.lag.max(LEAST_LAG).as_secs_f64());
             let lateness = lag.unwrap_or(stalls.max(short_of_a_lag(waited)));
             (Measure { lateness, speed: self.health.speeds.for_plans(machine) }, waited)
@@ -55,7 +59,7 @@ impl Context {
         let holders = self.members.by_connection.values().copied().filter(holds);
         let stalls = BTreeMap::from_iter(holders.map(|id| (id, self.stalls_of(id))));
         let usual_stalls = median(stalls.values().copied());
-        let usual_wait = median(stalls.keys().filter_map(|&it| self.health.waits.of(it)));
+        let usual_wait = self.health.waits.usual(stalls.keys().copied());
         let bar = (STALLS_STAND_OUT.0 * usual_stalls).max(STALLS_STAND_OUT.1);
         let least_share = LEAST_SHARE_OF_A_STEP.max(0.5 / stalls.len() as f64);
         let mut stalling = Vec::new();

@@ -26,8 +26,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// What steps lose to the epochs and plans of a move, however many machines it vacates.
 const COST_OF_A_MOVE: Duration = Duration::from_millis(500);
-/// They lose a second more for so many bytes, since copying those slows them by about a tenth.
-const BYTES_A_LOST_SECOND: f64 = 4e9;
+/// They lose a second more for so many bytes, since a stalling machine copies about 80 MB a second, which slows them by about a tenth.
+const BYTES_A_LOST_SECOND: f64 = 0.8e9;
 /// One parameter machine in this many may be vacated.
 const HOLDERS_FOR_EACH_VACATED: usize = 4;
 /// A vacated machine has no shards for this long, unless another must take its place. To move them back costs as much, and gains little.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use stepwise_planner::quantile;
 use stepwise_program::MachineId;
 use stepwise_protocol::control::Wait;
 
@@ -31,6 +32,11 @@ impl Waits {
             (*seconds, *steps) = (*seconds * kept, *steps * kept);
             *steps >= LEAST_STEPS / 8.0
         });
+    }
+
+    /// What a step has waited for the median one of these machines.
+    pub fn usual(&self, machines: impl Iterator<Item = MachineId>) -> f64 {
+        quantile(machines.filter_map(|it| self.of(it)).collect(), 0.5).unwrap_or(0.0)
     }
 
     /// The seconds that each step has waited for a machine, if that is known.

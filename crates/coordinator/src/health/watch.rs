@@ -6,6 +6,7 @@ use std::time::Duration;
 use stepwise_program::{MachineId, TaskId};
 use stepwise_protocol::control::{Command, Liveness};
 use stepwise_protocol::coverage::Probe;
+use stepwise_trace::lag::CRAWLING_LAG;
 
 use super::accounts::{Subject, share_lost_to};
 use super::link_test::{LinkTest, PADDING_BYTES, RETEST_AFTER};
@@ -20,6 +21,8 @@ use crate::context::Context;
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// The lag that each recent outage of a flapping machine counts as, when stragglers are chosen.
 const LAG_OF_AN_OUTAGE: Duration = Duration::from_millis(100);
+/// A lag counts for at most this many times the steps' waits for its machine, which miss what it does to launches and commits.
+const LAG_FOR_A_WAIT: f64 = 2.0;
 /// The most machines for which a plan's explanation says why it leaves them out.
 const IDLE_MACHINES_LISTED: usize = 24;
 
@@ -84,7 +87,7 @@ impl Context {
         self.review_stragglers(&works);
         self.review_holders(&works);
         self.health.speeds.tick(self.now);
-        self.measure_machines();
+        self.measure_machines(&works);
     }
 
     /// All that is silent, each as the fault that it would be if it lasted.
@@ -362,7 +365,10 @@ impl Context {
                 && !step.is_some_and(|step| health.pings.is_behind_own_traffic(machine, lag, step, now))
         }));
         for &Finding { machine, lag, .. } in findings.iter().filter(|it| it.is_timed()) {
-            health.accounts.charge(Subject::Machine(machine), share_lost_to(lag, step(machine)));
+            // A backup or looking ahead may hide most of a lag.
+            let waited = health.waits.of(machine).filter(|_| lag < CRAWLING_LAG);
+            let felt = waited.map_or(lag, |it| lag.min(Duration::from_secs_f64(LAG_FOR_A_WAIT * it)));
+            health.accounts.charge(Subject::Machine(machine), share_lost_to(felt, step(machine)));
         }
         findings.retain(|it| {
             !it.is_timed()

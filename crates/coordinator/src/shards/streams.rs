@@ -22,6 +22,8 @@ use crate::context::Context;
 const SHORT_ROUND: Duration = Duration::from_millis(200);
 /// The same for shards on a machine that holds steps up, which lose about as much by another round as by the pause.
 const SHORT_URGENT_ROUND: Duration = Duration::from_secs(10);
+/// The shards of a machine that only stalls wait this long at most for saves to end before they leave it.
+const SAVE_AWAITED: Duration = Duration::from_secs(40);
 /// Steps that such a machine has brought almost to a stop leave its link to its shards for this long at most.
 const LONGEST_GIVING_WAY: Duration = Duration::from_secs(8);
 /// They do so at most this often.
@@ -355,7 +357,12 @@ impl Shards {
 
     /// Begins the next round of passes once the last is over. `has_writers` says whether any running step writes.
     #[must_use]
-    pub fn advance_streams(&mut self, cx: &mut Context, has_writers: bool) -> Option<Interruption> {
+    pub fn advance_streams(
+        &mut self,
+        cx: &mut Context,
+        has_writers: bool,
+        is_saving: bool,
+    ) -> Option<Interruption> {
         self.streams.review_right_of_way(cx);
         if self.streams.phase == Phase::Idle {
             return None;
@@ -371,6 +378,17 @@ impl Shards {
             self.streams.foremost().all(|stream| cx.health.holds_steps_up_badly(stream.from.machine));
         if let Phase::Copying(began, before) = self.streams.phase {
             let took = cx.now - began;
+            // A save would make the pause longer, and keep the old copies until another epoch.
+            let can_wait = |(&shard, it): (&ShardId, &Stream)| {
+                (it.danger, self.moves.is_asked(shard, it.to)) == (Danger::Slight, false)
+                    && cx.health.holds_steps_up(it.from.machine)
+                    && cx.now - it.opened_at < SAVE_AWAITED
+            };
+            let open = &self.streams.open;
+            if is_saving && !is_urgent && !open.is_empty() && open.iter().all(can_wait) {
+                self.streams.phase = Phase::Copying(began, None);
+                return None;
+            }
             self.streams.open.values_mut().for_each(|stream| stream.is_in_round &= stream.pass.is_none());
             if self.streams.foremost().any(|stream| !stream.is_in_round) {
                 self.begin_round(cx, Phase::Copying(cx.now, None));

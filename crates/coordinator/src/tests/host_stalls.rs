@@ -114,15 +114,47 @@ fn two_hosts_that_stall_lose_their_shards_in_one_move_and_a_later_one_takes_the_
 
 #[test]
 fn a_machines_lateness_follows_the_waits_for_it_within_a_second_if_its_host_stalls_at_all() {
-    for (wake_micros, lateness_ms) in [(200, 3.0..6.0), (0, 0.0..0.01)] {
+    for (wake_micros, lateness_ms) in [(200, 5.0..8.0), (0, 0.0..0.01)] {
         let (mut job, holder) = job_between_hosts(1);
         wait_for(&mut job, &[], 0);
         job.run_calmly(100, 50);
         job.world.agents[holder].wake_delay = Duration::from_micros(wake_micros);
-        wait_for(&mut job, &[holder], 6);
+        wait_for(&mut job, &[holder], 12);
         job.run_calmly(20, 50);
         let lateness = job.world.coordinator.cx.health.measures()[holder].lateness;
         assert!(lateness_ms.contains(&(1e3 * lateness)), "{lateness}");
+    }
+}
+
+#[test]
+fn a_lag_that_the_steps_do_not_wait_for_makes_no_straggler_unless_the_machine_hardly_runs() {
+    for (lag_ms, wait_ms, counts) in [(40, 0, false), (40, 30, true), (400, 0, true)] {
+        let (mut job, holder) = job_between_hosts(1);
+        wait_for(&mut job, &[holder], wait_ms);
+        job.run_calmly(20, 50);
+        job.world.agents[holder].task_lag = millis(lag_ms);
+        job.run_calmly(40, 50);
+        assert_eq!(is_any_avoided(&mut job), counts, "a lag of {lag_ms} ms and waits of {wait_ms}");
+    }
+}
+
+#[test]
+fn shards_wait_for_a_save_before_they_leave_a_host_that_stalls_but_not_for_ever() {
+    for (saving_steps, has_left_meanwhile) in [(100, false), (1000, true)] {
+        let (mut job, holder) = job_between_hosts(1);
+        job.world.saves = Some(Vec::new());
+        let mut saver = job.world.client("saver");
+        job.world.send(&mut saver, Request::Save);
+        job.world.agents[holder].wake_delay = millis(1);
+        wait_for(&mut job, &[holder], 20);
+        job.run_calmly(saving_steps, 50);
+        assert_eq!(
+            holders(&job.world).iter().all(|it| it[0] != format!("machine-{holder}")),
+            has_left_meanwhile
+        );
+        job.world.release_saves();
+        job.run_calmly(40, 50);
+        assert!(!holds(&job, holder));
     }
 }
 

@@ -131,7 +131,8 @@ impl Workspace {
         self.note_waits(cx, waits);
         self.steps.claim_precedence(cx);
         self.settle_due_slots(cx);
-        let interruption = self.shards.advance_streams(cx, self.steps.has_writers());
+        let interruption =
+            self.shards.advance_streams(cx, self.steps.has_writers(), self.snapshots.has_saves());
         self.interrupt_for_shards(cx, interruption);
         while self.dropped_by.is_none() && self.take_turns(cx) {
             self.settle_due_slots(cx);

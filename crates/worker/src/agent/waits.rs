@@ -81,9 +81,10 @@ impl Waits {
             }
             let due = group[(group.len() - 1) / 2].at.max(began);
             for &Arrival { edge, host, at } in group {
-                let sender = receiver.parts.get(edge.index()).map_or(host, |part| part.home());
-                // Nothing shows how late a machine is whose backup has come first.
-                let least = if sender == host { 0 } else { LONGEST_WAIT.min((due - began) / 2) };
+                let part = receiver.parts.get(edge.index()).copied().unwrap_or(host);
+                // An owner whose spare has come first has no cover left, and its work is sent twice. That counts as half a step.
+                let (sender, is_replaced) = (part.home(), part.is_post() && part.home() != host);
+                let least = if is_replaced { LONGEST_WAIT.min((due - began) / 2) } else { 0 };
                 let wait = (at - due).max(least).min(LONGEST_WAIT.max(2 * (due - began)));
                 charges.push((sender, number, wait));
             }
@@ -120,7 +121,10 @@ mod tests {
         waits.install(
             plan,
             Seat::OWN,
-            Receiver::new(vec![FanInId::default(); 4], &[0, 1, 2, 3].map(MachineId)),
+            Receiver::new(
+                vec![FanInId::default(); 4],
+                &[MachineId(0), MachineId(1), MachineId(2), MachineId(3).post()],
+            ),
         );
         waits.note_end((key(1), Seat::OWN), Some(plan), 100 * MS);
         for (edge, (host, ms)) in (0..).zip(arrivals) {
@@ -139,8 +143,8 @@ mod tests {
     }
 
     #[test]
-    fn one_freeze_counts_for_little_and_a_backup_does_not_hide_its_machine() {
+    fn one_freeze_counts_for_little_and_a_backup_hides_its_machine_but_a_spare_does_not() {
         assert_eq!(charged([(0, 110), (1, 110), (2, 110), (3, 5000)]), [0, 0, 0, 50]);
-        assert_eq!(charged([(0, 110), (1, 110), (2, 110), (0, 110)]), [0, 0, 0, 5]);
+        assert_eq!(charged([(0, 110), (1, 110), (1, 110), (0, 110)]), [0, 0, 0, 5]);
     }
 }
