@@ -67,7 +67,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Tracing a step](tracing.md)
 - [Owners: taking the parameter machines off the chain](owners.md)
 - [Fewer frames, and which exchange to take](fewer-frames.md)
-- [Late and dead are alike](late-and-dead.md): the leader's side of backups
+- [Late and dead are alike](late-and-dead.md): the leader's side of backups, and [one account of lost time](one-account.md)
 - [One exchange: a tree of parts](one-exchange.md), [twins](twins.md), [choosing backups](choosing-backups.md), and [hundreds of machines](hundreds-of-machines.md)
 - [Taking far rows, launches and sums off the chain](off-the-chain.md), and [pairs, backups and laggards](laggards.md)
 - [One frame each way](one-frame-each-way.md)

@@ -8,7 +8,7 @@ Each note in [`bugs/`](bugs) is listed once. The causes are model-labelled, from
 | [The store was trusted, or tidied, on too little evidence](#the-store-was-trusted-or-tidied-on-too-little-evidence) | 85 |
 | [Intent was guessed](#intent-was-guessed) | 69 |
 | [Time was charged to the wrong call, or to none](#time-was-charged-to-the-wrong-call-or-to-none) | 68 |
-| [Memory or room was not counted](#memory-or-room-was-not-counted) | 63 |
+| [Memory or room was not counted](#memory-or-room-was-not-counted) | 64 |
 | [Arithmetic, gradients and the meaning of a graph](#arithmetic-gradients-and-the-meaning-of-a-graph) | 57 |
 | [A record was missing, or was not handed on](#a-record-was-missing-or-was-not-handed-on) | 53 |
 | [Something changed between a check and its use](#something-changed-between-a-check-and-its-use) | 48 |
@@ -405,6 +405,7 @@ Each buffer, queue and copy had an allowance of its own, or none.
 - [Forks at once take a task past its memory](bugs/forks_at_once_take_a_task_past_its_memory.md)
 - [The headers of many safetensors files took any amount of a task's memory](bugs/headers_of_many_files_escape_task_memory.md)
 - [A large read of empty rows is called overloaded](bugs/large_read_of_empty_rows_is_called_overloaded.md)
+- [A late machine made a step that fits fail for memory](bugs/late_machine_fails_a_step_for_memory.md)
 - [One call of `losses()` took the masters' memory](bugs/listing_losses_exhausts_the_masters.md)
 - [Lookups and scatters took memory that nothing counted](bugs/lookups_and_scatters_escape_task_memory.md)
 - [A lowered quota stops a delayed job for good](bugs/lowered_quota_stops_a_delayed_job_for_good.md)

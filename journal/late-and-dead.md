@@ -26,7 +26,10 @@ Death, silence, a restarted task, a cut, a broken link and a shortage of memory 
 
 The slower host's frame may come after the commit, and waiting for it is waiting for the laggard. Stopping the open sessions is then not enough: a launcher would start the program again, on variables that may be wrong.
 A mark in the log would need a way to clear it. **A rollback is durable already, and leaves a state that is right,** so the workspace goes back to its last checkpoint. If that has the step, the error says to restore an earlier one.
-Saves do not wait for comparisons. A disagreement that the leader hears just before it dies, or that no receiver sees because the slower host dropped the step, is not acted on.
+
+At first a save did not wait for comparisons, so a wrong step could be saved. It is now recorded only after a *hearing*: the machines of its steps are asked twice. One that has answered once sends no more of those steps, and one that has answered twice has reported what came meanwhile.
+That waits a second at most, so a frozen machine cannot stop saves. In about 380 real disagreements, made by overwriting a file under its readers, no checkpoint had the step.
+A result that is later than that can still be saved. A disagreement that the leader hears just before it dies, or that no receiver sees because the slower host dropped the step, is not acted on.
 
 ## What it gained
 
@@ -64,12 +67,14 @@ After both fixes, 4,000 fresh seeds passed. `scripts/remove-rules` has eleven ru
 | A run that the watermark has passed is dropped | 72 |
 
 The last went unnoticed in 1,200 seeds at first, since a plan's end clears its runs too. Simulated agents are now checked at each tick. Keeping only a late duplicate as if it were early still goes unnoticed, since the next watermark frees it.
-No seed has a shortage or a disagreement: those have scripted tests alone. Nor was the signal behind a check that feeds no write removed.
+The signal behind a check that feeds no write was not removed.
+
+The family `hosts` aims better: the hosts of one part, owners and spares among them, stop in turn, run short of memory or miscompute. It checks that no step is saved whose hosts had disagreed. `pacing` has thin links, grants and packing, and found [one late save](bugs/save_behind_slow_steps_is_not_charged_for_a_failing_store.md).
 
 ## Holders, which nothing covers
 
 Once compute machines were covered, two of ten real parameter machines set the pace: 27.2 ms a step with them and 19.7 without. Their wakes were 0.5 to 1.1 ms late against a median of 0.02, for minutes. That makes no straggler, and no step 40% slower than usual.
-`health/stalling` now adds up what such a machine costs, and moves its shards once that equals the cost of the move. Its constants are reasoned from that one sitting. 
+A first policy added up what such a machine costs, and moved its shards once that equalled the cost of the move. [One account](one-account.md) has replaced it.
 **No gain has been shown.** In one real run of 55 s on busy hosts it left two holders, in 3 and 10 s, and a levelling followed. Each of the three cost two epochs. Steps took 30 ms before, about 45 meanwhile and 31 after, with no run beside it to say what they
 would have taken. Each later workspace then put shards on those machines and moved them at once, so new variables now keep off them.
 
@@ -85,8 +90,3 @@ With a link cut from 400 to 20 Mbit/s, the step after 25 s then took 0.96 to 1.0
 
 In turns on 60 real machines, median steps took 17.6 ms with `3369f216`, 17.5 with recasts and 17.1 without. So they were not the loss that we had feared, and no gain showed. Runs with a change of plan had pauses of 285 to 370 ms, so `44f60b73` timed each change's pause, and
 rested 40 times as long. **We had cause and effect backwards:** a long stall brings on the recast. A forced change onto 25 fresh machines lost about 150 ms in all, and the rest was taken out again.
-
-## The policies that we meant to delete
-
-We had expected backups and one lateness to replace `health/{stragglers,trials,probation,stutters,penalty,outages,links}`. **No file could go.** Each also serves holders or links, which have no backups. Owners, roots, stages and plans whose
-forecast chooses no backups still need a straggler to be found. What has gone for a covered machine is its use: it restarts no step, and is no stall. Deleting them takes one account of lost time for holders, for which `stalling` is a model.

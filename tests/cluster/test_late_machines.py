@@ -6,6 +6,7 @@ import signal
 import threading
 import time
 
+import numpy as np
 import pytest
 import signals
 from probes import bits, state
@@ -120,3 +121,45 @@ def test_a_machine_that_steps_keep_waiting_for_loses_its_role(role, cover):
         step = ranker(serial, COMPUTE_MACHINES)
         assert list(map(bits, losses)) == [bits(step.run().value) for _ in losses]
         assert trained == state(serial)
+
+
+@pytest.mark.parametrize("pauses", [[1.5], [0.15] * 40], ids=["frozen", "stalling"])
+def test_a_step_is_not_blamed_for_the_memory_of_a_late_machine(pauses):
+    def compile_step(session):
+        """Each of its towers needs most of a task's memory."""
+        g = sw.Graph()
+        w = g.variable("w", (8, 4096), init=sw.init.normal(std=0.1, seed=1))
+        towers = sw.replicate(lambda x: sw.square(sw.tanh(x @ w) - 1).mean(axis=1), 4)
+        loss = towers(g.input("x", (None, 8))).mean()
+        return session.compile(loss, sw.optim.Adam(0.01).minimize(loss), placer="wide")
+
+    feeds, limits = (
+        {"x": np.ones((4000, 8), "float32")},
+        {"compute_memory": "64MiB", "parameter_memory": "16MiB"},
+    )
+    with sw.local(1, 4, machines=5, **limits) as cluster, cluster.session() as session:
+        step = compile_step(session)
+        losses = [step.run(feeds).value for _ in range(6)]
+        machine = cluster.nodes("compute")[1].machine
+        agent, over = (
+            next(it.pid for it in cluster.nodes("agent") if it.machine == machine),
+            threading.Event(),
+        )
+
+        def stall():
+            for seconds in pauses:
+                signals.send(agent, signal.SIGSTOP)
+                over.wait(seconds)
+                signals.send(agent, signal.SIGCONT)
+                over.wait(0.01)
+
+        (thread := threading.Thread(target=stall)).start()
+        try:
+            while thread.is_alive():
+                with contextlib.suppress(sw.Unavailable, sw.PlacementError):
+                    losses.append(step.run(feeds).value)
+        finally:
+            over.set()
+            thread.join()
+    serial = compile_step(sw.serial())
+    assert losses == [serial.run(feeds).value for _ in losses]

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use stepwise_graph::TaskKind;
 use stepwise_ledger::{MachineEntry, Presence};
 use stepwise_planner::{Cluster, Task};
 use stepwise_program::{MachineId, TaskId};
@@ -33,6 +34,17 @@ impl Context {
             (None, Some(heard)) => Some(Outage::Since(heard)),
             (None, None) => Some(Outage::Unseen),
         }
+    }
+
+    /// Whether a machine with compute tasks is silent or slow, so that plans do without it for now.
+    pub fn lacks_workers(&self) -> bool {
+        self.machines().any(|(machine, entry)| {
+            let is_away = |index| match self.outage(TaskId { machine, index }) {
+                Some(outage) => !matches!(outage, Outage::Gone),
+                None => self.health.straggler(machine).is_some(),
+            };
+            (0..).zip(&entry.tasks).any(|(index, spec)| spec.kind == TaskKind::Compute && is_away(index))
+        })
     }
 
     /// Whether a task is up, or at worst only suspected.

@@ -429,6 +429,7 @@ impl Plans {
         let work = PlanJob::search(cx, self.id, search, bytes, is_needed, is_awaited);
         let _cancel = work.cancel_on_drop();
         cx.out.at_once(Effect::Plan(Box::new(work)));
+        self.entry(fingerprint).shortfalls.has_lacked_workers |= cx.lacks_workers();
         let (growth, used) = (cx.members.growth, cx.shard_bytes());
         self.effort.begin(cx.now);
         Probe::NeededPlanReplacedSearch.hit_if(self.planning.is_some());

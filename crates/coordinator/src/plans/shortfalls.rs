@@ -28,6 +28,8 @@ pub(super) struct Shortfalls {
     is_hopeless: bool,
     /// Whether the planner is shown what tasks allow beyond their limits.
     has_slack: bool,
+    /// Whether a plan has been made while machines were away.
+    pub has_lacked_workers: bool,
 }
 
 impl Shortfalls {
@@ -92,9 +94,24 @@ impl Plans {
             return false;
         }
         entry.shortfalls.tasks.push(task);
+        self.drop_plan(fingerprint);
+        true
+    }
+
+    pub fn has_lacked_workers(&self, fingerprint: Fingerprint) -> bool {
+        self.entries.get(&fingerprint).is_some_and(|entry| entry.shortfalls.has_lacked_workers)
+    }
+
+    /// Drops the plan of a step that may have been short only of the machines that are now back.
+    pub fn plan_with_all_workers(&mut self, fingerprint: Fingerprint) {
+        self.entry(fingerprint).shortfalls.has_lacked_workers = false;
+        self.drop_plan(fingerprint);
+    }
+
+    fn drop_plan(&mut self, fingerprint: Fingerprint) {
+        let entry = self.entry(fingerprint);
         (entry.layout, entry.outdated, entry.precedent, entry.tuning.trial) = (None, None, None, None);
         self.retire(fingerprint);
         self.planning.take_if(|planning| planning.is_of(fingerprint));
-        true
     }
 }

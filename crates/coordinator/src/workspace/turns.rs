@@ -213,7 +213,7 @@ impl Workspace {
 
     /// Tries a step that was refused memory alone, then on other tasks, and then with what it replaces on disk. It fails only if none helps.
     ///
-    /// Rule: a step is never blamed for the room that a save or a read has.
+    /// Rule: a step is never blamed for the room that a save or a read has, or that is on a machine which is away.
     fn answer_shortage(&mut self, cx: &mut Context, failed: FailedAttempt, shortage: Shortage) {
         log_in!(info, cx.state(self.id), why = failed.failure.message, "a step was refused memory");
         let step = self.steps.work_of(&failed).0.fingerprint;
@@ -253,8 +253,14 @@ impl Workspace {
             && !shortage.task.is_some_and(|task| cx.may_regain_memory(task))
         {
             self.steps.fail_for_now(cx, failed, Error::Placement);
-        } else {
+        } else if !self.plans.has_lacked_workers(step) {
             self.blame_step(cx, failed);
+        } else if cx.lacks_workers() {
+            let why = "machines are silent or slow, and the step does not fit on the rest";
+            self.steps.fail_for_now(cx, failed, |error| Error::Unavailable(format!("{why}: {error}")));
+        } else {
+            self.plans.plan_with_all_workers(step);
+            self.steps.retry_alone(cx, &failed, true);
         }
     }
 
