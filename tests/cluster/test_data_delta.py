@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import threading
 
 import deltalake
 import numpy as np
@@ -148,6 +149,21 @@ def test_a_table_that_is_made_again_during_a_loop_ends_it(tmp_path):
     append(tmp_path / "table", range(9))
     with pytest.raises(sw.InvalidRequest, match="did not come from"):
         sw.fit(*model(sw.serial(), tmp_path / "table", follow=True, idle_seconds=20), on_result=replace)
+
+
+@pytest.mark.parametrize("lines", [0, 2])
+def test_a_commit_that_is_seen_before_it_has_been_copied_whole_loses_no_file(tmp_path, lines):
+    def copy(index, _):
+        if index == 0:
+            path.write_text("".join(whole.splitlines(keepends=True)[:lines]))
+            threading.Timer(0.5, path.write_text, [whole]).start()
+
+    append(tmp_path, range(9))
+    append(tmp_path, range(9, 30))
+    whole = (path := tmp_path / "_delta_log" / f"{1:020}.json").read_text()
+    path.unlink()
+    sw.fit(*model(session := sw.serial(), tmp_path, follow=True, idle_seconds=3), on_result=copy)
+    assert session.read("seen")[:31].tolist() == [1] * 30 + [0]
 
 
 def test_a_night_goes_on_to_follow_its_table_unless_that_has_been_compacted(tmp_path):

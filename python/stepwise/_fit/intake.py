@@ -270,4 +270,5 @@ class _Scout:
                 if not is_outage or time.monotonic() - answered >= self._patience:
                     self.failure = error
                     return
-            self._woken.wait(max(next_look - time.monotonic(), 0))
+            # Files settle and linger between two looks too.
+            self._woken.wait(min(max(next_look - time.monotonic(), 0), FOLDER_LOOK_SECONDS))

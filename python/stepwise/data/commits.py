@@ -65,6 +65,8 @@ class Commits:
         """The latest version when the table was last opened."""
         self._last_text: bytes | None = None
         """That of the commit before the next. It changes if it is cleaned up, or the table is replaced."""
+        self._last_added: Source | None = None
+        """The source before the next, if it was a commit that this has read."""
         self._waiting: dict[str, Source] = {}
         self._ready: deque[tuple[Whole, Source, float]] = deque()
         self._obstacle: Exception | None = None
@@ -77,6 +79,9 @@ class Commits:
             own, head = self._table.head()
             if own != self._next.table or head < self._next.version - 1:
                 raise Refusal(f"has taken files that did not come from this table's log. {SAY_WHAT_WAS_READ}")
+            # A table that is being copied here may have shown only the start of a commit.
+            if self._last_added is not None and self._text_before() is not None:
+                self._next, self._last_added = self._last_added, None
             self._head, self._last_text = head, self._text_before()
         self._is_level = False
         while len(self._waiting) < SURVEYED_AHEAD and self._obstacle is None and not self._is_level:
@@ -115,6 +120,7 @@ class Commits:
                 self._waiting.setdefault(name, source)
                 self.landed_at = time.monotonic()
         self._next, self._last_text = source._replace(version=version + 1, is_whole=False), commit.text
+        self._last_added = None if source.is_whole else source
 
     def plan(self, linger: float) -> bool:
         """Adds a record to the log, if there is any to add."""

@@ -75,8 +75,8 @@ class DeltaTable:
         return self.place.reader.get(f"{self.place.folder}/_delta_log", f"{version:020}.json")
 
     def commit(self, version: int) -> Commit | None:
-        """None if it has yet to be made, or has been cleaned up."""
-        if (text := self.text_of(version)) is None:
+        """None if it has yet to be made or written, or has been cleaned up."""
+        if not (text := self.text_of(version)):
             return None
         added, removes_rows, operation = [], False, ""
         try:

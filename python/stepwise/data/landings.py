@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import heapq
 import time
+from collections import deque
 from typing import NamedTuple
 
 from stepwise import _core
@@ -23,6 +24,8 @@ from stepwise.errors import StepFailed
 
 LINGER_SECONDS = 0.5
 """Followed files that would not fill a batch wait this long for others."""
+SETTLING_SECONDS = 0.05
+"""A followed local file is surveyed this long after it was seen, and taken if its time is still the same."""
 GRACE_SECONDS = 2.0
 """A followed file that seems to be a copy, or to replace others, is given so long to turn out to be moved."""
 LONGEST_RETRY_SECONDS = 1.0
@@ -61,8 +64,8 @@ class Landings:
         self._has_checked_above = False
         self._stamps: dict[str, int] = {}
         """The files that are to be surveyed, with the stamps that they were last seen with."""
-        self._settling: list[str] = []
-        """Those that were seen at the last look. A copy may set its file's time after it has written it."""
+        self._settling: deque[tuple[float, str]] = deque()
+        """Those that have just been seen, and when. A copy may set its file's time after its last byte."""
         self._waiting: list[tuple[list[str | int], str]] = []
         """The others, as a heap."""
         self._doubts: dict[str, _Doubt] = {}
@@ -77,16 +80,13 @@ class Landings:
 
     def look(self) -> None:
         """Takes in what has changed in the folder."""
-        for name in self._settling:
-            heapq.heappush(self._waiting, (survey.naturally(name), name))
-        self._settling, now = [], time.monotonic()
         if self._unchecked is None:
             self._unchecked, is_all = self._watch.look()
             if is_all:
                 present, known = dict(self._unchecked), (*self._known.files, *self._ready, *self._doubts)
                 self._unchecked += [(it, None) for it in known if it not in present]
         self._refuse_tables([name for name, stamp in self._unchecked if stamp is not None])
-        changes, self._unchecked = self._unchecked, None
+        changes, self._unchecked, now = self._unchecked, None, time.monotonic()
         for name, stamp in changes:
             self._note(name, stamp, now)
         due = [name for name, it in self._doubts.items() if now - it.tried >= _retry_after(it)]
@@ -94,13 +94,16 @@ class Landings:
 
     def plan(self, linger: float = LINGER_SECONDS) -> bool:
         """Adds a record to the log, if there is any to add."""
+        while self._settling and time.monotonic() - self._settling[0][0] >= SETTLING_SECONDS:
+            name = self._settling.popleft()[1]
+            heapq.heappush(self._waiting, (survey.naturally(name), name))
         # Any of the files that wait may be one that has gone.
         while self._waiting and not self._passed and (len(self._ready) < SURVEYED_AHEAD // 2 or self._gone):
             batch = [heapq.heappop(self._waiting) for _ in range(min(SURVEYED_AHEAD, len(self._waiting)))]
             try:
                 self._survey([name for name in dict.fromkeys(it[1] for it in batch) if name in self._stamps])
             except TimeoutError:
-                self._settling += (it[1] for it in batch)
+                self._settling += ((time.monotonic(), it[1]) for it in batch)
                 raise
         if (record := self._passing() or self._segment(linger)) is not None:
             self._known.add(record)
@@ -159,7 +162,7 @@ class Landings:
             if place.bucket:
                 heapq.heappush(self._waiting, (survey.naturally(name), name))
             else:
-                self._settling.append(name)
+                self._settling.append((now, name))
 
     def _unready(self, name: str) -> None:
         if (ready := self._ready.pop(name, None)) is not None:
@@ -174,7 +177,7 @@ class Landings:
                 self._judge(found)
             elif isinstance(found, Whole):
                 self._stamps[name] = found.file.stamp
-                self._settling.append(name)
+                self._settling.append((time.monotonic(), name))
                 self._doubts.pop(name, None)
                 continue
             elif isinstance(found, str):
