@@ -367,6 +367,7 @@ impl AgentProcess {
                 }
                 MeshEvent::Message(peer, message) => {
                     self.grants.hear(MachineId(peer), &message);
+                    self.send_queues.hear(MachineId(peer), &message);
                     self.agent.peer_said(MachineId(peer), message)
                 }
                 MeshEvent::Broke(peer) => self.agent.link_broke(MachineId(peer)),
@@ -518,6 +519,7 @@ impl AgentProcess {
 
     fn heartbeat(&mut self, is_regular: bool) {
         let (health, round_trips) = (health(&self.children, &self.mesh), self.agent.take_round_trips());
+        self.send_queues.note_work(&Vec::from_iter(health.tasks.iter().map(|task| task.worked)));
         self.join
             .send_modify(|join| (join.health, join.workspaces) = (health.clone(), self.agent.workspaces()));
         self.cores.update();

@@ -20,9 +20,12 @@ impl Deadline {
         Self(moment.saturating_mul(TURNS).saturating_add((turn % TURNS as u32) as i32))
     }
 
-    /// Its place among all steps' deadlines, in the step that has this place in the order of launch.
-    pub fn in_step(self, step: u64) -> i128 {
-        i128::from(step) * i128::from(MOMENTS_A_STEP * TURNS) + i128::from(self.0)
+    /// Its place among all steps' deadlines, in the step that has this place in the order of launch. At one moment, a higher
+    /// `precedence` counts for more than a lower turn.
+    pub fn in_step(self, step: u64, precedence: u8) -> i128 {
+        let moment = i128::from(step) * i128::from(MOMENTS_A_STEP) + i128::from(self.0.div_euclid(TURNS));
+        ((moment << u8::BITS) - i128::from(precedence)) * i128::from(TURNS)
+            + i128::from(self.0.rem_euclid(TURNS))
     }
 }
 

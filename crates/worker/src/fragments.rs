@@ -9,11 +9,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use stepwise_fabric::remote::Pace;
 use stepwise_program::{Admission, Departure, EdgeId, MachineId};
+use stepwise_protocol::control::Worked;
 use stepwise_protocol::coverage::Probe;
 use stepwise_protocol::step::Transfer;
 use stepwise_protocol::{Epoch, StepKey, WorkspaceId};
 use stepwise_tensor::{Result, Tensor};
 
+use crate::efforts::Efforts;
 use crate::message::bytes_of;
 use crate::{FragmentHead, Offer, PeerMessage, packing};
 
@@ -47,6 +49,7 @@ pub struct SendQueues {
     /// What has been sent in the current turn.
     turn_bytes: usize,
     is_link_slow: bool,
+    efforts: Efforts,
     count: u64,
 }
 
@@ -80,8 +83,8 @@ impl Default for SendQueues {
 impl SendQueues {
     /// With a few bytes, tiny transfers are paced and cut up as large ones are.
     pub fn with_least_fragment(least_bytes: usize) -> Self {
-        let (turns, offered) = Default::default();
-        Self { least_bytes, turns, offered, turn_bytes: 0, is_link_slow: false, count: 0 }
+        let (turns, offered, efforts) = Default::default();
+        Self { least_bytes, turns, offered, turn_bytes: 0, is_link_slow: false, efforts, count: 0 }
     }
 
     /// Gives what may go at once: the transfer itself, or its offer. Otherwise the transfer waits here.
@@ -100,13 +103,21 @@ impl SendQueues {
         let pace = if departure.is_some() { Pace::Paced } else { Pace::Unpaced };
         let departure @ Departure { deadline, admission } = departure.unwrap_or_default();
         self.count += 1;
-        let rank = (key.epoch, deadline.in_step(key.ticket.0), self.count);
+        let (effort, theirs) =
+            (self.efforts.own(), self.efforts.peers.get(&peer).filter(|_| pace == Pace::Paced));
+        let rank = (key.epoch, deadline.in_step(key.ticket.0, theirs.copied().unwrap_or(0)), self.count);
         let outgoing = Outgoing { transfer, bytes, sent_bytes: 0, pace };
         match admission {
             Admission::Granted => drop(self.offered.insert((peer, key, edge), (rank, outgoing, 0))),
             Admission::Free | Admission::Announced => self.queue(peer, rank, outgoing),
         }
-        (admission != Admission::Free).then_some(PeerMessage::Offer(Offer { key, edge, bytes, departure }))
+        (admission != Admission::Free).then_some(PeerMessage::Offer(Offer {
+            key,
+            edge,
+            bytes,
+            departure,
+            effort,
+        }))
     }
 
     fn queue(&mut self, peer: MachineId, rank: Rank, outgoing: Outgoing) {
@@ -122,6 +133,18 @@ impl SendQueues {
     pub fn grant(&mut self, peer: MachineId, key: StepKey, edge: EdgeId) {
         if let Some((rank, outgoing, _)) = self.offered.remove(&(peer, key, edge)) {
             self.queue(peer, rank, Outgoing { pace: Pace::AskedFor, ..outgoing });
+        }
+    }
+
+    /// Takes in what each of the machine's tasks has done so far, of which its offers tell.
+    pub fn note_work(&mut self, tasks: &[Worked]) {
+        self.efforts.note_work(tasks);
+    }
+
+    /// Takes note of any message from a peer. Of transfers that are due together, that to the peer which works the longest goes first.
+    pub fn hear(&mut self, peer: MachineId, message: &PeerMessage) {
+        if let PeerMessage::Offer(offer) = message {
+            self.efforts.peers.insert(peer, offer.effort);
         }
     }
 
@@ -414,6 +437,29 @@ mod tests {
                 "{bytes}"
             );
         }
+    }
+
+    #[test]
+    fn of_transfers_that_are_due_together_the_one_for_the_slowest_peer_goes_first() {
+        let mut holder = SendQueues::default();
+        // Each peer's milliseconds in its steps. The last has lately slowed down.
+        for (times, peer) in [[300; 6], [500; 6], [310; 6], [300, 300, 300, 300, 900, 900]].iter().zip(0..) {
+            let (mut sender, mut worked) = (SendQueues::default(), Worked::default());
+            for ms in times {
+                worked =
+                    Worked { steps: worked.steps + 1, nanos: worked.nanos.map(|it| it + ms * 1_000_000) };
+                sender.note_work(&[worked; 4]);
+            }
+            let departure = Departure { admission: Admission::Announced, ..Departure::default() };
+            let offer = sender.admit(PEER, transfer(0, 200_000), ample, |_| Some(departure));
+            holder.hear(MachineId(peer), &offer.unwrap());
+        }
+        for (peer, due) in [(0, 0.5), (1, 0.5), (3, 0.5), (2, 0.4)] {
+            let departure = Departure { deadline: Deadline::new(due, peer), ..Departure::default() };
+            let transfer = Transfer { edge: EdgeId(peer), ..transfer(0, 200_000) };
+            holder.admit(MachineId(peer), transfer, ample, |_| Some(departure));
+        }
+        assert!(deliver(&mut holder, None).iter().map(|it| it.edge.0).eq([2, 3, 1, 0]));
     }
 
     #[test]

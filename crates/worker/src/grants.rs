@@ -40,7 +40,8 @@ impl Grants {
     pub fn hear(&mut self, peer: MachineId, message: &PeerMessage) {
         let (key, edge, bytes) = match message {
             &PeerMessage::Offer(offer @ Offer { key, departure, .. }) => {
-                let place = (key.workspace, key.epoch, departure.deadline.in_step(key.ticket.0), self.count);
+                let place =
+                    (key.workspace, key.epoch, departure.deadline.in_step(key.ticket.0, 0), self.count);
                 let idle_ticks = (departure.admission != Admission::Granted).then_some(0);
                 self.offers.insert(place, Offered { peer, offer, idle_ticks });
                 (self.count, self.has_changed) = (self.count + 1, true);
@@ -100,7 +101,7 @@ mod tests {
 
     fn offer(grants: &mut Grants, peer: u32, key: StepKey, due: f32, admission: Admission) {
         let departure = Departure { deadline: Deadline::new(due, 0), admission };
-        let offer = Offer { key, edge: EdgeId(peer), bytes: BYTES, departure };
+        let offer = Offer { key, edge: EdgeId(peer), bytes: BYTES, departure, effort: 0 };
         grants.hear(MachineId(peer), &PeerMessage::Offer(offer));
     }
 

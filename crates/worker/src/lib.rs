@@ -6,6 +6,7 @@
 mod agent;
 #[cfg(test)]
 mod charges;
+mod efforts;
 mod exchange;
 mod executor;
 mod fragments;

@@ -149,6 +149,8 @@ pub struct Offer {
     pub bytes: usize,
     /// When it is due, and whether it waits for a grant.
     pub departure: Departure,
+    /// The longer its sender works on a step, the higher this is.
+    pub effort: u8,
 }
 
 pub(crate) fn bytes_of(tensors: &[Tensor]) -> usize {

@@ -34,7 +34,7 @@ const TRIAL_MARGIN: f64 = 1.05;
 /// A recast must promise only this share of the gain that a search must, since its forecast errs in the same ways as the old one.
 const GAIN_OF_A_RECAST: f64 = 0.4;
 /// But a change of plan costs most of a step, and machines keep their speeds for about ten steps this long. So those need all of it.
-const LONG_STEP_SECONDS: f64 = 4.0;
+const LONG_STEP_SECONDS: f64 = 2.0;
 /// A step's machines are compared with their measures for this long after it last committed.
 const IN_USE_FOR: Duration = Duration::from_secs(1);
 

@@ -26,8 +26,11 @@ impl Drafter<'_> {
         let is_suited = placement.distinct_spreads().any(|spread| {
             BTreeSet::from_iter(spread.iter().map(|task| task.machine)).len() >= FEWEST_MACHINES
         });
+        // Transfers that wait their turn on a full link look late, and repeating them would only fill it further.
+        let fills_links =
+            self.request.costs.has_slower_wire() && draft.messages.iter().any(|it| it.due.is_some());
         let cover = match is_open {
-            true if is_suited => Cover::Backups,
+            true if is_suited && !fills_links => Cover::Backups,
             true => Cover::None,
             false => draft.choices.cover,
         };

@@ -127,8 +127,8 @@ fn a_machine_sends_the_tables_gradients_then_each_layers_and_only_then_what_shar
     let gradients = to_owners.iter().filter(|it| layers.contains(&it.1));
     assert!(gradients.clone().all(|it| last_table.0 < it.0 && it.0 < first_sum.0));
     let next_weights = to_owners.iter().filter(|it| model.reads.contains(&it.1));
-    assert!(next_weights.clone().all(|it| it.0.in_step(1) < first_sum.0.in_step(0)));
-    assert!(next_weights.clone().all(|it| it.0.in_step(1) > last_table.0.in_step(0)));
+    assert!(next_weights.clone().all(|it| it.0.in_step(1, 0) < first_sum.0.in_step(0, 0)));
+    assert!(next_weights.clone().all(|it| it.0.in_step(1, 0) > last_table.0.in_step(0, 0)));
 }
 
 #[test]

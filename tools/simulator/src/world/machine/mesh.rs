@@ -220,6 +220,7 @@ impl Mesh {
             }
             Signal::Received(_, Message::Peer(message)) => {
                 self.grants.hear(id, &message);
+                self.queues.hear(id, &message);
                 self.events.push(MeshEvent::Message(id, message.into()))
             }
             Signal::Received(_, Message::Ping) => {}
