@@ -126,6 +126,9 @@ A count that moves only on batches unlike the example is not seen.
 - A gradient of None became zeroes, so AdamW decayed a head that the loss did not use. The example now shows which results depend on which arguments, and a step that contradicts it fails.
 - Patches of installed classes, and an `autocast` around the call, now travel. We had thought of refusing patches, but sending them took no more code.
 
+On a busy box, each look at the attributes took 0.2 ms for `generative`'s module and 5 for a BERT of 12 layers, and each sum of the weights 0.3 and 7. A training call has two looks and three sums, which is 6% of that BERT's 500 ms.
+Three steps of small BERT, Llama, Mixtral, Mamba, LSTM and compiled models had PyTorch's losses, with no false refusal. The old `spectral_norm` is refused as before, for the view that it keeps.
+
 ## What is missing
 
 - **`device="cuda"` has never run on a GPU,** since none could be had. Its tests are skipped, among them those in a sandbox.

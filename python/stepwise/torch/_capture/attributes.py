@@ -62,6 +62,8 @@ class _Holder(NamedTuple):
     write: Callable[[_Contents], object]
     is_indexed: bool = False
     """Whether its keys go in brackets, and not after a dot."""
+    entries: dict[Any, Any] | None = None
+    """The dict that it is, if it is one."""
 
     def name_of(self, key: Any) -> str:
         if key is None:
@@ -224,7 +226,11 @@ class Attributes:
 
     def written(self) -> Writes:
         """What differs now from when this was made."""
-        holders = [*self._own, *_changed_parts(self._own_tables)]
+        # Most are a module's empty dicts of hooks, and a stage asks after each pass.
+        holders = [
+            it for it in self._own if it[1].values or it[0].entries is None or dict.__len__(it[0].entries)
+        ]
+        holders += _changed_parts(self._own_tables)
         return Writes((it, before, now) for it, before in holders if not _are_same(before, now := it.read()))
 
     def restore(self) -> None:
@@ -495,7 +501,10 @@ def _dict(name: str, entries: dict[Any, Any]) -> _Holder:
         for key, value in zip(*contents, strict=True):
             kind.__setitem__(entries, key, value)
 
-    return _Holder(name, lambda: _Contents(list(kind.keys(entries)), list(kind.values(entries))), write)
+    def read() -> _Contents:
+        return _Contents(list(kind.keys(entries)), list(kind.values(entries)))
+
+    return _Holder(name, read, write, entries=entries)
 
 
 def _named(name: str, owner: Any, attributes: Callable[[], Mapping[str, Any]]) -> _Holder:
