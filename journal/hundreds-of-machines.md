@@ -56,7 +56,7 @@ They are in `cd75ac02`. The prototype's third hop, in which every zone repeats t
 | A vast step whose rows can have owners gets them at once, flat up to 64 machines and nested beyond. Other forms are drafted only if that lacks memory | The sitting's 177 to 101 or 127, and 142 to 68 or 85 |
 | Above 64 machines, groups are twice as large and only their steadier half relays | Forecast 4% slower when calm, and the same in the one run that was like it. It halves the posts that need spares: 11,392 links against 13,221 |
 | Hosts and spares are siblings: among those that share at least half as many peers with the part as any does | Before there were spares, backups added 32% to a nested plan's links, where they had added 62% |
-| A repair keeps backups, spares, relays and owners, which the precedent now lists. A recast counts relays and owners as half as late | Losing 5% while every lateness changes makes 12% new links on 200 machines, and 14% on 400. A striped plan of 400 had made 59% |
+| A repair keeps backups, spares, relays and owners, which the precedent now lists. A recast counts relays and owners as half as late | Losing 5% while every lateness changes makes 9 to 11% new links on 200, 400 and 800 machines. Until each relay also kept its stripes, a fifth of the owners moved on 800. A striped plan of 400 had made 59% |
 | A third of many holders may be given no new shards, where it was an eighth | Not timed. On 22 holders in place of 44 the forecast is 3% slower |
 | Above 64 holders, their loans to an owner are merged within groups. Rows can then have owners with 256 holders, where it was 128 | On 1,000 machines the busiest has 188 frames in place of 338 |
 

@@ -37,6 +37,10 @@ pub struct Hub {
     pub ends: u32,
     /// Whether it is one of those, or else a relay.
     pub is_end: bool,
+    /// The first of the replicas that meet there, and the one after the last.
+    pub replicas: [u32; 2],
+    /// The first of the ends that it leads to.
+    pub stripe: u32,
 }
 
 /// The choices, other than placement, that are made by comparing forecasts.

@@ -15,14 +15,16 @@ pub(crate) struct Incumbents {
 }
 
 impl Incumbents {
-    /// Of a machine that could be this hub.
+    /// Of a machine that could be this hub, or one like it for other stripes.
     pub fn unsteadiness(&self, hub: Hub, costs: &Costs) -> f64 {
-        self.weigh(hub.machine, self.hubs.contains(&hub), costs)
+        let like = Hub { stripe: 0, ..hub }..=Hub { stripe: u32::MAX, ..hub };
+        self.weigh(hub.machine, self.hubs.range(like).next().is_some(), costs)
     }
 
     /// Of a machine that has no replicas, and could be an owner.
     pub fn unsteadiness_of_idle(&self, machine: MachineId, costs: &Costs) -> f64 {
-        let first = self.hubs.range(Hub { machine, ends: 0, is_end: false }..).next();
+        let first =
+            self.hubs.range(Hub { machine, ends: 0, is_end: false, replicas: [0; 2], stripe: 0 }..).next();
         self.weigh(machine, first.is_some_and(|hub| hub.machine == machine), costs)
     }
 

@@ -1,6 +1,6 @@
 //! Plans that follow their machines' lateness and speed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stepwise_graph::Step;
 use stepwise_graph::serial::Interpreter;
@@ -124,7 +124,7 @@ fn by_default_too_a_recast_swaps_only_those_and_such_owners() {
     let at_first = |machine| [0.1, 0.15, 2.0][usize::from(machine >= 22) + usize::from(machine >= 47)];
     let old = plan_with(step, cluster, Placer::Cost, &costs(&at_first)).unwrap();
     let owners = |plan: &Plan| {
-        Vec::from_iter(plan.precedent.hubs.iter().filter(|it| it.ends == 12).map(|it| it.machine.0))
+        BTreeSet::from_iter(plan.precedent.hubs.iter().filter(|it| it.ends == 12).map(|it| it.machine.0))
     };
     assert!(
         shares(&old.0).into_keys().eq(22..47) && owners(&old.0).into_iter().eq(10..22),

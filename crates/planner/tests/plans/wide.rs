@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use stepwise_encoding::Encoding;
 use stepwise_graph::Step;
 use stepwise_planner::{Cluster, Costs, Plan, Request};
-use stepwise_program::{Cover, Exchange, ExchangeForm, Homes, Hub, MachineId, OwnersOn, Placer};
+use stepwise_program::{Cover, Exchange, ExchangeForm, Homes, Hub, MachineId, MachinePlan, OwnersOn, Placer};
 
 use crate::backups::table;
 use crate::models::Ranker;
@@ -61,8 +62,9 @@ fn check_repair(
     validate(&repaired, step, cluster, homes);
     let stayed = |are_ends| &hubs(plan, owners, are_ends) & &hubs(&repaired, owners, are_ends);
     for are_ends in [true, plan.precedent.choices.form == ExchangeForm::Flat] {
-        let (before, stayed) = (hubs(plan, owners, are_ends), stayed(are_ends).len());
-        assert!(10 * stayed >= 8 * before.len(), "{stayed} of {} hubs stayed", before.len());
+        let (mut before, stayed) = (hubs(plan, owners, are_ends), stayed(are_ends).len());
+        before.retain(|machine| !is_lost(machine));
+        assert!(100 * stayed >= 95 * before.len(), "{stayed} of {} hubs stayed", before.len());
     }
     let (before, after) = (&table(plan).backups, &table(&repaired).backups);
     let stayed = before.iter().filter(|it| after.contains(it)).count();
@@ -110,6 +112,21 @@ fn left_to_itself_a_vast_step_takes_two_hops_between_the_steadiest_machines() {
     assert!(owners.iter().all(|owner| busy.iter().all(|it| lateness(owner) <= lateness(it))));
     assert!(busy.iter().all(|it| others.iter().all(|other| lateness(it) <= lateness(other))));
     check_repair(&step, &cluster, Placer::Cost, planned, 25);
+}
+
+#[test]
+fn ten_times_the_main_job_on_a_thousand_machines_has_few_links_and_a_precedent_that_the_log_keeps() {
+    let (step, cluster) = (ranker(4000, 800), cluster(800, 4000, 5));
+    let planned @ (plan, _) = &plan_with(&step, &cluster, Placer::Wide, &stalling(0)).unwrap();
+    assert!(plan.model.looks_ahead() && with_replicas(plan).len() == 800);
+    assert!(with_replicas(plan).iter().all(|&it| table(plan).backups_of(it).count() == 1));
+    let most = |of: fn(&MachinePlan) -> usize| plan.machines.values().map(|part| of(part)).max().unwrap();
+    let (peers, children) = (most(|part| part.peers.len()), most(|part| part.children.len()));
+    let installed: usize = plan.machines.values().map(|part| Encoding::Compact.to_vec(&**part).len()).sum();
+    let precedent = Encoding::Compact.to_vec(&*plan.precedent).len();
+    println!("{peers} peers, {children} children, {installed} bytes, and {precedent} in the precedent");
+    assert!(peers <= 256 && children <= 32 && installed < 64 << 20 && precedent < 64 << 10);
+    check_repair(&step, &cluster, Placer::Wide, planned, 48);
 }
 
 /// Each cluster has all the machines of those before it.

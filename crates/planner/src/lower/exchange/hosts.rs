@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use stepwise_program::{MachineId, Place};
+use stepwise_program::{Hub, MachineId, Place};
 
 use crate::fan::local_subtrees;
+use crate::place::Incumbents;
 use crate::{Costs, Measure, quantile};
 
 /// A machine is as good a host as the steadiest of its group, unless it is over this many times as unsteady.
@@ -84,16 +85,18 @@ pub(super) type Loads = FxHashMap<Place, usize>;
 
 /// The host of each of a group's sets of stripes, among the places of its members.
 ///
-/// A new host needs new connections, which hold up a change of plan. So each set has a fixed position among the group's replicas, and goes
-/// to the member there. Only if that one has a part already, or quicker or steadier ones are to spare, does the nearest of the least loaded take it.
+/// A new host needs new connections, which hold up a change of plan. So each set stays where it was, or else has a fixed position among the
+/// group's replicas, and goes to the member there.
+/// Only if that one has a part already, or quicker or steadier ones are to spare, does the nearest of the least loaded take it.
 pub(super) fn appoint(
     members: &[Subtree],
-    sets: usize,
+    (sets, hub): (usize, impl Fn(MachineId, usize) -> Hub),
     loads: &mut Loads,
-    (costs, unsteadiness): (&Costs, impl Fn(MachineId) -> f64),
+    costs: &Costs,
+    incumbents: &Incumbents,
 ) -> Vec<Place> {
     let runs = Vec::from_iter(members.chunk_by(|a, b| a.place == b.place).map(|run| &run[0]));
-    let unsteadiness = |at: usize| unsteadiness(runs[at].place.machine());
+    let unsteadiness = |at: usize| incumbents.unsteadiness(hub(runs[at].place.machine(), 0), costs);
     let mut ranked = Vec::from_iter((0..runs.len()).map(unsteadiness));
     ranked.sort_by(f64::total_cmp);
     let tolerated = ranked[sets.min(runs.len()) - 1].max(TOLERATED_UNSTEADINESS * ranked[0]);
@@ -115,10 +118,17 @@ pub(super) fn appoint(
         *loads.entry(runs[at].place).or_default() += 1;
         runs[at].place
     };
-    let fixed = (0..sets)
-        .map(position)
-        .map(|at| (rank(at, loads) == (0, Burden::None, false)).then(|| take(at, loads)));
-    let fixed = Vec::from_iter(fixed);
+    let mut keep = |set: usize| {
+        let had_it =
+            |run: &&Subtree| matches!(run.place, Place::Agent(it) if incumbents.hubs.contains(&hub(it, set)));
+        // Ends have the same peers, whichever stripe each has.
+        let at = runs.iter().position(had_it).filter(|&at| !hub(runs[at].place.machine(), set).is_end)?;
+        matches!(rank(at, loads), (_, Burden::None, false)).then(|| take(at, loads))
+    };
+    let mut fixed = Vec::from_iter((0..sets).map(&mut keep));
+    for (set, host) in fixed.iter_mut().enumerate().filter(|(_, host)| host.is_none()) {
+        *host = (rank(position(set), loads) == (0, Burden::None, false)).then(|| take(position(set), loads));
+    }
     let mut substitute = |wanted: usize| {
         let at = (0..runs.len()).min_by_key(|&at| (rank(at, loads), at.abs_diff(wanted)));
         take(at.expect("a group has members"), loads)

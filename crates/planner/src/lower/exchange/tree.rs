@@ -111,7 +111,9 @@ impl Tree {
     pub fn hubs(&self) -> impl Iterator<Item = Hub> {
         let hub = |part: &Part| match part.place() {
             Place::Agent(machine) => {
-                Some(Hub { machine, ends: self.stripes() as u32, is_end: part.is_end() })
+                let Range { start, end } = part.subtree.replicas;
+                let (replicas, stripe) = ([start as u32, end as u32], part.stripes.start as u32);
+                Some(Hub { machine, ends: self.stripes() as u32, is_end: part.is_end(), replicas, stripe })
             }
             Place::Task(_) => None,
         };
@@ -242,9 +244,12 @@ impl Grower<'_> {
     /// The place of a group's part for each set. It has none where that would merge nothing, or would save nothing on any link.
     fn hosts(&mut self, group: &[Subtree], sets: &[Range<usize>], depth: usize) -> Vec<Option<Place>> {
         let (ends, is_end) = (self.parts[0].stripes.len() as u32, depth == self.shape.levels.len());
-        let unsteadiness = |machine| self.incumbents.unsteadiness(Hub { machine, ends, is_end }, self.costs);
-        let mut among_members =
-            || appoint(group, sets.len(), &mut self.loads[depth], (self.costs, unsteadiness)).into_iter();
+        let replicas = [group[0].replicas.start as u32, group[group.len() - 1].replicas.end as u32];
+        let hub =
+            |machine, set: usize| Hub { machine, ends, is_end, replicas, stripe: sets[set].start as u32 };
+        let mut among_members = || {
+            appoint(group, (sets.len(), hub), &mut self.loads[depth], self.costs, self.incumbents).into_iter()
+        };
         match (self.shape.levels.get(depth), &self.shape.ends) {
             (None | Some(Level::Deputies { .. }), Ends::At(ends)) => {
                 sets.iter().map(|set| Some(ends[set.end - 1])).collect()
