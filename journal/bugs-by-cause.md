@@ -954,6 +954,7 @@ A slow, full or idle link looks like a dead one, and a stuck process can look we
 - [One stuck read made a slow folder fail for ever](bugs/stuck_read_makes_a_slow_folder_fail_for_ever.md)
 - [The bytes that a peer took hid its faults](bugs/taken_bytes_hid_faults.md)
 - [Waits for room for a header looked like a hung folder](bugs/waits_for_header_room_look_like_a_hung_folder.md)
+- [A slow machine kept its heavy towers](bugs/slow_machine_keeps_its_heavy_towers.md)
 
 ## Access and credentials
 

@@ -101,4 +101,4 @@ The leader's log has a recast every 2 to 8 s, of which about one in four was tak
 - A slow machine should send its smaller sum to the machine that has taken its block, which would save that one a gradient on its uplink.
 - An agent says that it has a plan before its new links are up, and a new plan's first steps have no predecessors. So a change still costs a few slow steps.
 - The steps in flight finish on the old shares. Memory for steps in flight is counted by plan, so two plans can briefly take more than one.
-- Shares by speed have not been timed on `dlrm`, or on real machines.
+- Shares by speed have since been [reworked for `dlrm`](overlap.md#following-the-bottleneck).

@@ -148,8 +148,117 @@ A run in which a holder and a compute machine were frozen, and another was kille
 
 - **Saves do not give way.** The store took 260 MB/s in all, so a save has a fifth of each holder's link for 46 s. Here its bytes wait in a gateway on the same machine, for seconds, so holding them back for part of a step would change nothing.
 - **Few bytes need not travel.** Hot rows are in nearly every bag, and a bag's sum has one order, so no part of it can be made early. Columns cannot be updated apart under row-wise Adagrad. Small tables could go through owners, for about 10 MB of a holder's 110.
-- **Shares by speed pay only for a machine at about a third of its speed,** since each block that moves sends another 64 MB of gradients. At half speed the remedy is the order and the owners above.
+- **Shares by speed paid only for a machine at about a third of its speed,** since each block that moves sends another 64 MB of gradients. [That has changed.](#following-the-bottleneck)
 - **The two epochs that had ended with no cause** were no broken link, suspicion or lost machine, which are all logged. A step that was refused memory is the likeliest, with 8 in flight where 4 fitted. Each epoch now logs its cause.
+
+## Following the bottleneck
+
+**Problem.** On busy hosts one machine took three times as long over its towers as the median, was last in five steps of six, and kept its share.
+
+### Why it kept its share
+
+Each of these was enough by itself.
+
+| Cause | Remedy |
+|---|---|
+| Its speed was known only at the fourth commit, and five steps in flight then ran on the old plan. Runs had ten steps | A long step is read at its first commit, so the third decides. Three in flight are enough for `dlrm` |
+| The model of shares charged the machine that takes a block a whole further gradient, 0.5 s | That machine owns no weights, so it sends what it did before. The cost falls on all owners: 175 MB on the busiest link in place of 152, with six blocks moved |
+| **The forecast vetoed every recast.** A plan this large is simulated for one step, so weights leave first and gradients last, with no overlap. It gave 2.83 s for dealt shares and 2.75 for even ones, with two machines at a third of full speed | Where weights fill the links, a recast is judged by the longest that any one machine computes and sends for. That fitted the busy hosts' trace: 2.05, 2.5 and 3.3 s for the median, the 90% and the last |
+| All speeds over 0.77 counted as 1, so a block could go to a machine at 0.8 | A speed is the median of three samples or more. Once any machine is notably slow, the planner hears them all |
+
+| Other option | Verdict |
+|---|---|
+| The slow machine sends its small sum to the one that took its block | Not built. By count it saves owners about 20 MB with nine blocks moved, but adds a hop, and the two must be neighbours in the tree |
+| The slowest get no towers, and only own | Not built. A machine with no towers cannot be timed, so it would be tried again every 20 s at the cost of several slow steps. It keeps a block for as long as fewer towers make it quicker, which borrowed cores allow down to one |
+| A moving average of speeds | Not built. It gives a first recast for a speed that is half way, and then needs a second |
+| Towers at a lower priority than the agent and the tunnel | **A wrong guess.** With `renice`, 25.7 steps a minute against 28.9, in a run that also changed its plan twice |
+
+A block now moves only if that saves 3% of a whole step, so the main job's light towers stay where they are. The heirs of a lost machine's towers own no weights either.
+
+**On one box,** five compute machines of one core each ran an eighth of the model on links of 300 Mbit/s, and one was stopped for 60% of the time. In one run, on a very busy box, steps went from 0.85 s to 1.2,
+to 1.0 from the tenth on, and to 0.8 some six steps after it recovered. No epoch ended.
+
+### On 60 calmer machines
+
+The questions were what shares and grants gain, and where the time goes now. These are single runs of 25 to 70 s, one after another, with three steps in flight and no saves.
+
+| | Steps a minute, start included | In the second half | Median s between commits | First step, s |
+|---|--:|--:|--:|--:|
+| Speeds not measured | 24.8 | 26.9 | 2.19 | 7.0 |
+| The same with no grants | 23.3 | 27.2 | 2.42 | 6.7 |
+| By default | **27.9** | 28.9 | 2.01 | **5.4** |
+
+**No tower moved in these, and the third run kept its first plan, so its gain is the hosts' drift.** The slowest machines were at 0.5 to 0.7 of full speed, and recasts promised 1 to 6%.
+In a fourth run two recasts that only changed owners were taken, for 6 and 11%, and three steps then took 2.7 to 2.9 s. **So a change of plan costs most of a step,** and one for steps of 2 s must now promise 12%.
+
+| ms after the last machine made its tables' gradients, in two traced steps | |
+|---|---|
+| Holders have their first table's gradients; all | 110 to 270; up to 520 |
+| The last table is pooled | 640 |
+| The machine that is served first has all its sums; the last | 840; 1,280 |
+| Owners have made their last update | 1,040 to 1,240 |
+| The median machine has made its tables' gradients; the slowest | 1,520; **1,860 to 1,910** |
+
+Each holder's link carries 100 to 115 MB each way, so they are level. Towers take 0.3 s as far as those gradients, and 0.6 on the slowest machines. **Those were served late,** since the plan knew no speeds, and a new plan would cost more than it gains.
+So each offer now says how long its sender's tasks have lately taken over a step, and a holder serves the longest first (`worker::efforts`). By this table that should save up to 0.3 s.
+A holder could have timed its peers itself, but it cannot see when the other holders served them, so two holders' orders would never agree.
+
+On one box a slow machine went from last to first in every traced step. The steps took 2.2 s with that and 2.0 without, in one run each at a load of 300, which says nothing.
+
+### The processor
+
+One compute machine at full size, on four cores, without TLS:
+
+| | Share of its processor time |
+|---|--:|
+| Products: 197 GFLOP in about 1.25 core-seconds, or 158 GFLOP/s a core | 68% |
+| The agent, of which packing and unpacking are 2.2 points | 14% |
+| Clearing new pages, in a run's first ten steps | 8% |
+
+A bare loop made 79 GFLOP/s a core with all cores busy, so **the towers' arithmetic has nothing to give.** TLS was not profiled.
+
+### What stands in the way of 35
+
+Both loops are now near their links' limits. A compute machine's link needs 1.03 s for its 128 MB each way, and 0.2 to 0.4 s of its towers come after the last weights. So this design's floor is about 1.5 s on equal machines, and only fewer bytes lower it.
+
+- **Weights could travel as differences** from the step before. We estimate 13 to 18 bits each in place of 28, or 0.2 s. Registers could hold the old values at both ends. The gain depends on how small the updates are.
+- **With two copies the busiest holder's link carries 505 MB,** by the planner's count, which is 4 s. A standby is sent a gradient for every distinct row. It could sum the bags' gradients itself, for about half, if all of a machine's standbys lay on one other.
+
+### Faults, and other models
+
+On one box, with two copies, three masters and an eighth of the model, a compute machine, the leader and a parameter machine were killed in one run of 95 steps. **No step was lost, and the run equals its serial replay.**
+
+| A step took 0.95 s | Longest gap, s |
+|---|--:|
+| A compute machine is lost; it comes back | 5.0; 2.8 |
+| The leader is lost | 2.6 |
+| A parameter machine is lost; new copies take over, 25 s later | 4.0; 4.6 |
+
+Each loss repeats the steps in flight, and the next has no predecessor. At that cost a loss each minute leaves about 90% of the rate here. **It was not run on real machines.** The link between two holders was taken for slow, being full of their copies' writes, and a plan went round it. That is not mended.
+
+Single runs on nine capped machines, or seven for the last two, of a busy box:
+
+| | A step, s | Its bytes need | |
+|---|--:|--:|---|
+| `tables`, with 70 tables and 384 examples, at 300 Mbit/s | 0.47 | About 0.48 | Links set the pace |
+| `sequence` | 0.32 | 0.11 | Its towers do, with 21 on five cores |
+| `long_sequence` | 4.7 | 1.1 | The same |
+| TorchRec's `DLRM_DCN`, with 192 examples, at 1 Gbit/s | 1.07 | 0.90 | Loading and the first step took 22 s |
+| `dlrm` at that size | 1.06 | 0.92 | |
+
+None showed a fault of the planner's. One declaration did: a table whose four shards lie on two machines, and which has no parts, cannot be pooled beside them. Its steps took 10 s, against 2 with the shards on one.
+
+## The wide layer
+
+A sharded layer that replicas use went whole to each of them: 3 GB a step for a softmax of 256 MiB.
+
+| Option | Verdict |
+|---|---|
+| The planner sends activations to shards by itself | Not built. To keep the bits, each shard would make a gradient for each replica and sum them along the tree, and all that follows the product would have to be divided too |
+| An operation for the product alone | Not built. The logits would go back to the replicas, and their gradients return |
+| **`sw.unreplicate(f)`** joins the replicas' examples, runs `f` once, and splits its results | Chosen. It needs no new operation. `explain()` and the refusal for memory name it |
+
+With it, cliff 7 sends 70 MB, and takes 1.15, 1.12 and 1.07 times as long as the layer written outside replicas, where it had taken 6.4. That was on a busy box. The 70 MB are about one copy of the logits, and we did not find why they cross.
 
 ## The first step
 
@@ -172,3 +281,6 @@ So 8 s needs a first step that does not wait for rows that it will not touch: a 
 Touching an agent's memory while it is idle would only move the time, and take memory that no job has asked for.
 
 **Since then** shards [no longer fill rows](rows-on-disk.md) that nothing has written, and this step has one draft where it had three. On very busy hosts, building and compiling took 2.4 and 2.7 s, and the first result came after 10.0 and 10.7. The step itself was 7.6 s of that.
+
+On calmer hosts the first result came after 5.4, 6.7, 7.0 and 8.4 s, of which the step was 3.7 to 5.4. **No code was changed for that:** it is the hosts, and perhaps the two fewer steps in flight. On one box, 27% of a compute machine's processor time in its first seconds went to clearing
+new pages. Each tower writes its own 63 MB of gradients. Making them where they are summed, as one box does, would save 500 MB of such pages on each machine.

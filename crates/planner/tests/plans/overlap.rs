@@ -6,7 +6,8 @@ use stepwise_graph::ops::{Concat, Matmul, RandomIntegers, ReduceOp, UnaryOp};
 use stepwise_graph::{Context, Gradient, Initializer, NodeId, Op, Pure, Step, UpdateKind};
 use stepwise_planner::{Costs, Measure, Plan};
 use stepwise_program::{
-    Action, Admission, Deadline, Departure, ExchangeForm, Homes, Instruction, MachineId, Place, Placer,
+    Action, Admission, Deadline, Departure, Exchange, ExchangeForm, Homes, Instruction, MachineId, Place,
+    Placer,
 };
 use stepwise_tensor::{DType, Tensor};
 
@@ -17,7 +18,7 @@ use crate::random_graph::Rng;
 use crate::recast::{recast_with, shares};
 use crate::shape::between_hosts;
 use crate::sketch::Sketch;
-use crate::{cluster, plan_with};
+use crate::{cluster, late, plan_with};
 
 const WIDTH: usize = 256;
 const TABLES: usize = 2;
@@ -220,6 +221,29 @@ fn a_slow_machine_hands_towers_to_the_quickest_which_then_sends_no_more_than_an_
     assert!(gain(&even.0, &dealt.0, &costs) > 1.3);
     let back = recast_with(step, cluster, FLAT, &calm, &dealt).0;
     assert!(back.machines == even.0.machines && gain(&dealt.0, &back, &calm) > 1.1);
+}
+
+#[test]
+fn a_step_that_fills_its_links_is_given_no_backups_unasked() {
+    let (step, cluster) = (&Model::new(24, 1).step, &cluster(1, 24, 1));
+    let has_backups = |network_bytes_per_second| {
+        let (measures, socket_bytes_per_second) = (late((0..25).map(|it| f64::from(it % 3) * 4e-3)), 20e9);
+        let costs = Costs {
+            machine_cores: Some(4),
+            measures,
+            socket_bytes_per_second,
+            network_bytes_per_second,
+            ..between_hosts()
+        };
+        let placer = Placer::Exchange(Exchange {
+            form: Some(ExchangeForm::Flat),
+            machines: Some(Exchange::ALL_MACHINES),
+            owners: Some(8),
+            ..Exchange::default()
+        });
+        !plan_with(step, cluster, placer, &costs).unwrap().0.precedent.backups.is_empty()
+    };
+    assert_eq!([20e9, 19e9].map(has_backups), [true, false]);
 }
 
 #[test]
