@@ -31,4 +31,10 @@ A snapshot's blocks already have their ids in 2 bytes each. So they keep those, 
 ## Full and stalled disks in the simulator
 
 A real task blocks on a stalled disk in the middle of a turn. The fake disk answers at once and notes the wait, and the task is then frozen with that turn's outputs unsent.
-In 1,200 seeds the one surprise was a shard that had to be loaded onto a full disk, which raises `PlacementError` with the cause. The checks now allow that error, and `StepFailed`, only if a disk was full while the call waited.
+In 1,200 seeds the one surprise was a shard that had to be loaded onto a full disk, which raises `PlacementError` with the cause. The checks allow `StepFailed` only if a disk was full while the call waited. They allow the `PlacementError` for a second longer, since the leader repeats a load's failure for that long.
+The first version of the check lacked that second, and failed in 2 of 1,500 seeds. To wait for the disk, as for the store, would be kinder, and needs an error of its own from the task.
+
+Two more of those seeds failed at `a26c76b8`, and are open:
+
+- **2333:** a step waited 31.8 s behind two others that committed, with no fault of a disk. That seed has slices of one row and a table of 4,200, and each step took about 9 s. The likely cause is that a number is now assigned to a shard on disk in slices.
+- **1955:** a task was left with a chore. Three of the shards that it was told to load, in case they were lost, were never called off.

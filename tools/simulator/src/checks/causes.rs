@@ -49,9 +49,11 @@ impl<'a> Causes<'a> {
         self.world.env.pace.store > Duration::from_millis(100)
     }
 
-    /// Whether a task's disk was full while a call waited.
-    pub fn had_full_disk(&self, call: &Call) -> bool {
-        let is_during = |time: &Range<Duration>| call.began <= time.end && call.ended >= Some(time.start);
+    /// Whether a task's disk was full while a call waited, or at most `lag` before it began.
+    pub fn had_full_disk(&self, call: &Call, lag: Duration) -> bool {
+        let is_during = |time: &Range<Duration>| {
+            call.began <= time.end.saturating_add(lag) && call.ended >= Some(time.start)
+        };
         self.strikes.iter().any(|it| it.fault.name == crate::faults::FILL_DISK.name && is_during(&it.time))
     }
 

@@ -10,6 +10,8 @@ use crate::programs::SCRATCH;
 
 /// How soon after a step's failure those behind it fail.
 const PROMPTLY: Duration = Duration::from_secs(3);
+/// The leader answers with a load's failure for this long, and only then tries that again.
+const LOAD_RETRIED_AFTER: Duration = Duration::from_secs(1);
 
 pub fn check(evidence: &Evidence) -> Verdict {
     for call in &evidence.calls {
@@ -33,7 +35,7 @@ pub fn check(evidence: &Evidence) -> Verdict {
             // There may be nowhere to go, or another client may have drained the place or chosen another.
             (Some(Error::Placement(_) | Error::Unavailable(_) | Error::Unconfirmed(_)), Ask::Move(_)) => true,
             (Some(Error::Placement(why)), _) if why.message.contains("--disk) cannot be written") => {
-                evidence.causes.had_full_disk(call)
+                evidence.causes.had_full_disk(call, LOAD_RETRIED_AFTER)
             }
             // Only one machine may ever have joined.
             (Some(Error::Placement(why)), _) => why.message.contains("2 copies") && has_cause(),

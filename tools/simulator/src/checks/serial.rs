@@ -28,7 +28,11 @@ pub fn check(evidence: &Evidence) -> Verdict {
                 require!(is_fair, "serial", "{call} was blamed for too little");
             }
             Some(Err(Error::StepFailed(error))) if error.message.contains("--disk) cannot be written") => {
-                require!(evidence.causes.had_full_disk(call), "serial", "{call} blames a disk that had room");
+                require!(
+                    evidence.causes.had_full_disk(call, std::time::Duration::ZERO),
+                    "serial",
+                    "{call} blames a disk that had room"
+                );
             }
             Some(Err(Error::StepFailed(error))) if error.message.contains(OUT_OF_MEMORY) => {
                 let shortages = evidence.faults.iter().filter(|fault| fault.name == SHORTAGE.name).count();
