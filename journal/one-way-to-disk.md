@@ -36,5 +36,5 @@ The first version of the check lacked that second, and failed in 2 of 1,500 seed
 
 Two more of those seeds failed at `a26c76b8`, and are open:
 
-- **2333:** a step waited 31.8 s behind two others that committed, with no fault of a disk. That seed has slices of one row and a table of 4,200, and each step took about 9 s. The likely cause is that a number is now assigned to a shard on disk in slices.
+- **2333:** a step waited 31.8 s behind two others that committed, with no fault of a disk. That seed has slices of one row and a table of 4,200, and each step took about 9 s. An update of all rows of a shard on disk takes a turn for each slice, and that of a number used to take one in all. With slices of 512 rows for that table, the longest wait was 7.3 s. Real slices have thousands of rows.
 - **1955:** a task was left with a chore. Three of the shards that it was told to load, in case they were lost, were never called off.
