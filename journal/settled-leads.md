@@ -149,4 +149,4 @@ Each was seen once or only read in the code, and has since been tried. [Others h
 | Any key with `-evaluation-` was taken for an evaluation's | [A step now declares its kind](what-a-rerun-must-not-pass-over.md) |
 | Pending gradients pass a quota with one step in flight | True: a lone step passes it by its own gradient. It is not fixed, and the README says so |
 | The judge's `slow_saves`, seed 6164: 33 of 318 saves got `OutcomeUnknown`, two after 34 s | Run once more, on a debug build of `8b7f520b` at a load of about 100: 15 of 314, the longest after 29.3 s, and no violation. On a release build of `3369f216` itself, with S3: 25 of 352, the longest after 29.6 s, and no violation. The outcome is allowed under those faults. So is 34 s, if an earlier save was confirmed meanwhile, but we do not have that run's record |
-| The leader's processor time rose by 7 to 15% | Not looked into |
+| The leader's processor time rose by 7 to 15% | [Profiled, and no cause found](cost-of-the-rules.md). It was probably noise |
