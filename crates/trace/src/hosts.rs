@@ -68,6 +68,8 @@ impl Trace {
     }
 
     /// The spans that another host's work made needless: all that a run with a rival did after the last of its sends that was taken.
+    ///
+    /// A receive that was itself in vain takes nothing. A late machine's replicas are the first to send to its own post.
     pub(crate) fn spans_in_vain(&self, senders: &HashMap<SpanId, SpanId>) -> HashSet<SpanId> {
         let mut needed_until = HashMap::new();
         for (run @ (_, _, step), part) in self.guests() {
@@ -78,15 +80,21 @@ impl Trace {
         if needed_until.is_empty() {
             return HashSet::new();
         }
-        for (_, &send) in
-            senders.iter().filter(|&(&receive, &send)| self.run_of(receive) != self.run_of(send))
-        {
-            needed_until
-                .entry(self.run_of(send))
-                .and_modify(|until| *until = self.span(send).end.max(*until));
+        let is_in_vain = |id: SpanId, needed_until: &HashMap<Run, i64>| {
+            needed_until.get(&self.run_of(id)).is_some_and(|&it| self.span(id).end > it)
+        };
+        let mut unneeded =
+            Vec::from_iter(senders.iter().filter(|it| self.run_of(*it.0) != self.run_of(*it.1)));
+        loop {
+            let taken = Vec::from_iter(unneeded.extract_if(.., |it| !is_in_vain(*it.0, &needed_until)));
+            if taken.is_empty() {
+                return self.spans().map(|(id, _)| id).filter(|&id| is_in_vain(id, &needed_until)).collect();
+            }
+            for (_, &send) in taken {
+                needed_until
+                    .entry(self.run_of(send))
+                    .and_modify(|until| *until = self.span(send).end.max(*until));
+            }
         }
-        let is_in_vain =
-            |&id: &SpanId| needed_until.get(&self.run_of(id)).is_some_and(|&it| self.span(id).end > it);
-        self.spans().map(|(id, _)| id).filter(is_in_vain).collect()
     }
 }

@@ -177,3 +177,16 @@ fn a_machine_whose_backup_was_quicker_moves_no_clock_and_is_not_the_last() {
     let receives = trace.spans().filter(|(_, span)| matches!(span.cause, Cause::Transfer(_)));
     assert_eq!(trace.senders().len(), receives.count());
 }
+
+#[test]
+fn a_send_that_only_a_needless_run_has_taken_was_in_vain_too() {
+    let (mut trace, part, post) = (job(1, USUAL), MachineId(3), MachineId(3).post());
+    trace.timelines[0].1.stand_ins = vec![StandIn { step: 0, edge: EdgeId(3), part, host: MachineId(4) }];
+    let own = &mut trace.timelines[3].1;
+    let (last, seat, edge) = (own.spans[own.spans.len() - 1], Seat(1), EdgeId(7));
+    own.spans.push(Span { sent: Some((Place::Agent(post), edge)), ..last });
+    own.spans.push(Span { sent: None, cause: Cause::Transfer(edge), seat, ..last });
+    own.guests.push((0, seat, post));
+    let (senders, on_the_third) = (trace.senders(), trace.spans().filter(|it| trace.place(it.0) == agent(3)));
+    assert_eq!(trace.spans_in_vain(&senders), on_the_third.map(|(id, _)| id).collect());
+}
