@@ -417,7 +417,7 @@ impl Plans {
             occupancies: occupancies(cx.metadata(id), &bindings, &declarations),
             avoided_links: cx.health.avoided_links(),
             subsets: (0..bindings.len()).map(|at| compiled.subset(at).cloned()).collect(),
-            placer: compiled.placer,
+            placer: entry.shortfalls.placer(compiled.placer),
             homes: bindings.iter().map(|bound| bound.as_ref().map(|it| it.1.clone())).collect(),
             standbys: bindings
                 .iter()

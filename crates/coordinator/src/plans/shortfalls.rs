@@ -3,10 +3,13 @@
 //! The planner's count of memory is an estimate, since a task runs whatever is ready and kernels need room of their own. So the
 //! next search is shown less of the task that ran short. The step ends in a placement that runs, or is refused.
 
-use stepwise_planner::Cluster;
-use stepwise_program::TaskId;
+use std::sync::Arc;
 
-use super::Plans;
+use stepwise_planner::Cluster;
+use stepwise_program::{Cover, Exchange, Placer, TaskId};
+use stepwise_protocol::PlanId;
+
+use super::{Plans, Route};
 use crate::planner::Fingerprint;
 
 /// A step is planned again at most this many times before it is refused.
@@ -30,6 +33,8 @@ pub(super) struct Shortfalls {
     has_slack: bool,
     /// Whether a plan has been made while machines were away.
     pub has_lacked_workers: bool,
+    /// Whether its backups have taken memory that it needed.
+    forgoes_backups: bool,
 }
 
 impl Shortfalls {
@@ -49,6 +54,12 @@ impl Shortfalls {
     /// Rule: a step that has run is not refused for the little more that it needs once standbys have become homes.
     pub fn take_slack(&mut self) -> bool {
         !std::mem::replace(&mut self.has_slack, true)
+    }
+
+    /// What the planner is asked for, given what the client asked for.
+    pub fn placer(&self, asked: Placer) -> Placer {
+        let exchange = asked.exchange().filter(|_| self.forgoes_backups);
+        exchange.map_or(asked, |it| Placer::Exchange(Exchange { cover: Some(Cover::None), ..it }))
     }
 
     /// Takes a third of a task's free memory away for each shortfall.
@@ -106,6 +117,22 @@ impl Plans {
     pub fn plan_with_all_workers(&mut self, fingerprint: Fingerprint) {
         self.entry(fingerprint).shortfalls.has_lacked_workers = false;
         self.drop_plan(fingerprint);
+    }
+
+    /// Drops a plan whose steps run singly and still do not fit, if a guest may have had the room. Its successors have no backups.
+    pub fn plan_without_backups(&mut self, fingerprint: Fingerprint, plan: PlanId, task: TaskId) -> bool {
+        let is_to_blame = |route: &&Arc<Route>| {
+            route.plan == plan
+                && self.runs_singly(route)
+                && route.redundancy.backups().any(|(_, host)| host == task.machine)
+        };
+        let is_to_blame =
+            self.entries.get(&fingerprint).and_then(|it| it.route()).filter(is_to_blame).is_some();
+        if !is_to_blame || std::mem::replace(&mut self.entry(fingerprint).shortfalls.forgoes_backups, true) {
+            return false;
+        }
+        self.drop_plan(fingerprint);
+        true
     }
 
     fn drop_plan(&mut self, fingerprint: Fingerprint) {

@@ -217,6 +217,10 @@ impl Workspace {
     fn answer_shortage(&mut self, cx: &mut Context, failed: FailedAttempt, shortage: Shortage) {
         log_in!(info, cx.state(self.id), why = failed.failure.message, "a step was refused memory");
         let step = self.steps.work_of(&failed).0.fingerprint;
+        let beside_others = shortage.task.filter(|_| shortage.is_crowded);
+        if beside_others.is_some_and(|task| self.plans.plan_without_backups(step, failed.plan, task)) {
+            return self.steps.retry_alone(cx, &failed, true);
+        }
         let is_spilling = shortage.is_behind_writes && self.plans.may_spill(step);
         if self.steps.may_fit_alone(&failed, shortage.is_crowded || shortage.is_behind_pins || is_spilling) {
             self.plans.run_singly(failed.plan, cx.now);
