@@ -211,7 +211,7 @@ impl Agent {
         self.running.retain(|&(key, _), _| is_live(key));
         self.piggyback.keep_only(is_live);
         self.reassembly.keep_only(is_live);
-        self.backups.keep_only(is_live);
+        self.backups.keep_only(is_live, self.executor.now());
     }
 
     /// Takes a transfer from the host of another part, or else from within its own part.

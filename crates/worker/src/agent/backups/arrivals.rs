@@ -30,7 +30,10 @@ pub(super) struct Inlets {
 struct FanIn {
     /// Those from parts that have backups.
     backed: Vec<EdgeId>,
+    size: u32,
     quorum: u32,
+    /// Whether its senders are posts that themselves wait for other posts, or for only some of the replicas.
+    is_relayed: bool,
 }
 
 impl Inlets {
@@ -50,13 +53,19 @@ impl Inlets {
             let number = inlets.fan_ins.len() as u32;
             group.iter().for_each(|it| inlets.receives[it.index()] = Some((senders[it.index()], number)));
             let quorum = ((group.len() as f64 * QUORUM) as u32).max(1);
-            inlets.fan_ins.push(FanIn { backed: group.into_iter().filter(is_backed).collect(), quorum });
+            let is_relayed = senders[group[0].index()].is_post() && 2 * group.len() < hosts.posts;
+            let (size, backed) = (group.len() as u32, group.into_iter().filter(is_backed).collect());
+            inlets.fan_ins.push(FanIn { backed, size, quorum, is_relayed });
         }
         inlets.parts = remote.into_iter().filter(is_backed).map(|edge| senders[edge.index()]).collect();
         inlets.parts.sort_unstable();
         inlets.parts.dedup();
         inlets.senders = BTreeSet::from_iter(inlets.receives.iter().flatten().map(|(part, _)| part)).len();
         inlets
+    }
+
+    pub fn is_relayed(&self, fan_in: u32) -> bool {
+        self.fan_ins[fan_in as usize].is_relayed
     }
 
     fn part_of(&self, edge: EdgeId) -> MachineId {
@@ -84,6 +93,8 @@ struct Arrival {
 #[derive(Clone, Copy)]
 struct Gathered {
     filled: u32,
+    /// When it reached its quorum.
+    since: i64,
     /// How many parts with backups have yet to send it from their own machines.
     awaited: u32,
 }
@@ -93,6 +104,8 @@ struct Gathered {
 pub(super) struct News {
     /// The fan-in that has just reached its quorum, and still awaits some machines.
     pub opened: Option<u32>,
+    /// The fan-in that has just been filled without waiting for a backup, and how long after its quorum.
+    pub spread: Option<(u32, i64)>,
     /// The fan-in that awaits none any more.
     pub closed: Option<u32>,
     /// Whether the program has just got the last of what parts with backups send it.
@@ -114,7 +127,7 @@ pub(super) struct Status {
 
 impl Arrivals {
     pub fn new(inlets: &Inlets) -> Self {
-        let gathered = |fan_in: &FanIn| Gathered { filled: 0, awaited: fan_in.backed.len() as u32 };
+        let gathered = |fan_in: &FanIn| Gathered { filled: 0, since: 0, awaited: fan_in.backed.len() as u32 };
         Self {
             receives: vec![Arrival::default(); inlets.receives.len()].into(),
             fan_ins: inlets.fan_ins.iter().map(gathered).collect(),
@@ -133,6 +146,7 @@ impl Arrivals {
         from: MachineId,
         edge: EdgeId,
         tensors: &[Tensor],
+        now: i64,
     ) -> News {
         let mut news = News::default();
         let Some(&Some((part, number))) = inlets.receives.get(edge.index()) else { return news };
@@ -155,6 +169,9 @@ impl Arrivals {
         news.relieved = arrival.is_overdue.then_some(part);
         gathered.filled += 1;
         let has_quorum = gathered.filled == inlets.fan_ins[number as usize].quorum;
+        gathered.since = if has_quorum { now } else { gathered.since };
+        news.spread = (gathered.filled == inlets.fan_ins[number as usize].size && gathered.awaited == 0)
+            .then(|| (number, now - gathered.since));
         news.opened = (has_quorum && gathered.awaited > 0).then_some(number);
         self.lacking -= usize::from(is_backed);
         news.is_last = is_backed && self.lacking == 0;

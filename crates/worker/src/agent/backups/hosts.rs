@@ -11,6 +11,8 @@ use crate::BackupId;
 pub(super) struct Hosts {
     backups: Vec<(Backup, Seat)>,
     by_part: FxHashMap<MachineId, SmallVec<[BackupId; 2]>>,
+    /// How many of those parts are posts.
+    pub posts: usize,
 }
 
 /// A post has no machine of its own, so the first of its hosts that is present stands in for it.
@@ -30,7 +32,8 @@ impl Hosts {
             );
             ids.push(id);
         }
-        Self { backups: repeats.seats().collect(), by_part }
+        let posts = by_part.keys().filter(|part| part.is_post()).count();
+        Self { backups: repeats.seats().collect(), by_part, posts }
     }
 
     pub fn get(&self, id: BackupId) -> (Backup, Seat) {

@@ -40,6 +40,9 @@ const STEPS_AT_FIRST: usize = 2;
 /// One that has won is kept awake for at least this many more at a time, since its host must tell every sender.
 const STEPS_TOGETHER: usize = 3;
 
+/// A spare's step counts as this many of any other backup's, since it has a frame each way for every machine.
+const COST_OF_A_SPARE: f64 = 2.0;
+
 /// What the agent is to do.
 pub(super) enum Order {
     /// Give this host a transfer. It may be the agent's own machine.
@@ -95,7 +98,7 @@ impl Cover {
 
     /// A clock that has been set back has put off the step's deadlines too.
     fn is_overdue(&self, step: &Step, at: usize, now: i64) -> bool {
-        !(0..=self.patience_of(at).after_launch()).contains(&(now - step.launched_at))
+        !(0..=self.patience_of(at).without_progress()).contains(&(now - step.waiting_since))
     }
 }
 
@@ -103,6 +106,8 @@ impl Cover {
 struct Step {
     launch: Launch,
     launched_at: i64,
+    /// That, or when an earlier step last ended or had backups woken.
+    waiting_since: i64,
     woken: SmallVec<[BackupId; 8]>,
     /// What has been sent to parts with backups that are asleep.
     kept: Vec<(MachineId, Transfer)>,
@@ -167,7 +172,10 @@ impl Backups {
         let last = self.covers.values().rfind(|cover| cover.workspace == workspace);
         let patience = |at: usize| {
             let like = |last: &Cover| if at == 0 { 0 } else { last.judges.last().copied().unwrap_or(0) };
-            last.map_or_else(Patience::default, |last| last.patience[like(last)].successor())
+            last.map_or_else(
+                || Patience::among(plan.repeats.backups.len()),
+                |last| last.patience[like(last)].successor(),
+            )
         };
         let (patience, tallies) = ((0..inlets.len()).map(patience).collect(), BTreeMap::new());
         self.covers.insert(id, Cover { workspace, hosts, inlets, guests, patience, judges, tallies });
@@ -222,7 +230,15 @@ impl Backups {
             }
             let (arrivals, (woken, kept, informed)) =
                 (inlets.iter().map(Arrivals::new).collect(), Default::default());
-            let step = Step { launch: launch.clone(), launched_at: now, woken, kept, arrivals, informed };
+            let step = Step {
+                launch: launch.clone(),
+                launched_at: now,
+                waiting_since: now,
+                woken,
+                kept,
+                arrivals,
+                informed,
+            };
             assert!(self.steps.insert(launch.key, step).is_none(), "a step is launched once");
             // A post's home has run all the steps before, unless it has been absent.
             awake.into_iter().for_each(|id| self.wake(id, self.steps_behind(id, &[launch.key]), false));
@@ -266,7 +282,7 @@ impl Backups {
         };
         let (cover, at) = (self.covers.get_mut(&plan).expect("its steps go with it"), usize::from(seat.0));
         let (news, is_judge) = (
-            arrivals[at].note((&cover.inlets[at], &cover.hosts), from, edge.position(), tensors),
+            arrivals[at].note((&cover.inlets[at], &cover.hosts), from, edge.position(), tensors, now),
             cover.judge_of(at) == at,
         );
         if let Some((part, first)) = news.disagrees {
@@ -281,6 +297,7 @@ impl Backups {
         if news.is_last && is_judge {
             cover.patience[at].note_end(launched_at, now);
         }
+        news.spread.into_iter().for_each(|(fan_in, time)| cover.patience[at].note_spread(fan_in, time));
         if let Some(fan_in) = news.closed {
             self.deadlines.remove(&(key, seat, fan_in));
         }
@@ -289,7 +306,11 @@ impl Backups {
                 step.launch.plan == plan && step.arrivals[at].lacks_any() && cover.is_running(step, at)
             };
             let lead = self.steps.range(..key).filter(|(_, step)| is_before(step)).count();
-            self.deadlines.insert((key, seat, fan_in), now + cover.patience_of(at).after_quorum(lead));
+            let patience = cover.patience_of(at);
+            // Whatever a relay waits for has a backup too, which should have its chance first.
+            let behind = if cover.inlets[at].is_relayed(fan_in) { patience.before_next_backup() } else { 0 };
+            let usual = cover.patience[at].usual_spread(fan_in);
+            self.deadlines.insert((key, seat, fan_in), now + usual + behind + patience.after_quorum(lead));
         }
         if let Some(part) = news.relieved {
             cover.patience[at].note_alarm(from != part.home());
@@ -349,23 +370,38 @@ impl Backups {
         }
     }
 
-    /// Wakes a backup for each part that a step lacks, if `is_late` says so of that part, and of whether the step is long overdue.
+    /// Wakes a backup for each part that the oldest step lacks, if `is_late` says so of that part, and of whether the step is long overdue.
     /// This needs no quorum, so it is what makes sure that a backup is woken.
     pub fn wake_for_lacks(&mut self, now: i64, is_late: impl Fn(MachineId, bool) -> bool) {
-        let mut late = BTreeMap::<_, BTreeSet<StepKey>>::new();
+        let (mut late, mut firsts) = (BTreeMap::<_, BTreeSet<StepKey>>::new(), BTreeMap::new());
         for (&key, step) in &self.steps {
-            let cover @ Cover { hosts, inlets, .. } = &self.covers[&step.launch.plan];
-            for at in (0..inlets.len()).filter(|&at| cover.is_running(step, at)) {
-                let (statuses, is_overdue) =
-                    (step.arrivals[at].statuses(&inlets[at]), cover.is_overdue(step, at, now));
-                let lacking =
-                    statuses.filter(|status| status.first.is_none() && is_late(status.part, is_overdue));
-                for id in lacking.filter_map(|status| step.next_asleep(status.part, hosts)) {
-                    late.entry((step.launch.plan, id)).or_default().insert(key);
+            let (plan, cover) = (step.launch.plan, &self.covers[&step.launch.plan]);
+            for at in (0..cover.inlets.len()).filter(|&at| cover.is_running(step, at)) {
+                let (inlets, is_overdue) = (&cover.inlets[at], cover.is_overdue(step, at, now));
+                let lacking = step.arrivals[at]
+                    .statuses(inlets)
+                    .filter(|it| it.first.is_none() && is_late(it.part, is_overdue));
+                let ids =
+                    BTreeSet::from_iter(lacking.filter_map(|it| step.next_asleep(it.part, &cover.hosts)));
+                if ids.is_empty() || *firsts.entry((plan, at)).or_insert(key) != key {
+                    continue;
                 }
+                // If it lacks most, they are probably all waiting for something else.
+                let count = if ids.len() <= inlets.parts.len().div_ceil(2) { usize::MAX } else { 1 };
+                ids.into_iter().for_each(|id| {
+                    late.entry((plan, id)).or_default().extend(self.steps_asleep(id, key, count))
+                });
             }
         }
         late.into_iter().for_each(|((_, id), keys)| self.wake(id, keys.into_iter().collect(), true));
+        firsts.into_values().for_each(|key| self.note_progress(key, now));
+    }
+
+    /// The steps after this one have only been waiting their turn.
+    fn note_progress(&mut self, key: StepKey, now: i64) {
+        let later =
+            self.steps.range_mut(key..).filter(|(it, _)| **it != key && it.workspace == key.workspace);
+        later.for_each(|(_, step)| step.waiting_since = now);
     }
 
     /// Each step that is long overdue, with the seat and the id of each post that is here.
@@ -415,6 +451,13 @@ impl Backups {
         coming.filter(|(_, step)| is_asleep(step)).map(|(&key, _)| key).collect()
     }
 
+    /// Whether a backup runs the step of the same plan before this one.
+    fn runs_before(&self, id: BackupId, key: StepKey) -> bool {
+        let Some(plan) = self.plan_of(key) else { return false };
+        let before = self.steps.range(..key).rfind(|(_, step)| step.launch.plan == plan);
+        before.is_some_and(|(_, step)| step.is_awake(id, &self.covers[&plan].hosts))
+    }
+
     /// Hears that a backup runs some steps, all of which have been launched here.
     pub fn note_awake(&mut self, id: BackupId, keys: Vec<StepKey>) {
         self.wake(id, keys, false);
@@ -424,7 +467,8 @@ impl Backups {
         let (mut audience, first_order) = (BTreeSet::new(), self.orders.len());
         keys.extend(self.steps_behind(id, &keys));
         keys.sort_unstable();
-        let mut beside = BTreeMap::<_, Vec<_>>::new();
+        let (mut beside, goes_on) =
+            (BTreeMap::<_, Vec<_>>::new(), keys.first().is_some_and(|&it| self.runs_before(id, it)));
         keys.retain(|key| {
             let Some(step) = self.steps.get_mut(key) else { return false };
             let Cover { hosts, guests, tallies, .. } =
@@ -438,8 +482,9 @@ impl Backups {
                 Probe::BackupWoken.hit();
                 tally_of(tallies, backup.part).repeated += 1;
                 self.orders.push_back(Order::Run(seat, step.launch.clone().into()));
-                // The replicas on a post's home are late too, and the spare needs their gradients.
-                let replicas = step.next_asleep(backup.part.home(), hosts).filter(|_| backup.part.is_post());
+                // A post's home may have stopped after its replicas had sent every other post their gradients.
+                let replicas =
+                    step.next_asleep(backup.part.home(), hosts).filter(|_| backup.part.is_post() && !goes_on);
                 replicas.into_iter().for_each(|other| beside.entry(other).or_default().push(*key));
                 let Guest { senders, .. } = &guests[usize::from(seat.0) - 1];
                 audience.extend(senders.iter().filter(|&&sender| is_present(&step.launch, sender)));
@@ -459,7 +504,9 @@ impl Backups {
     }
 
     /// Forgets all but the digests of the steps that have ended.
-    pub fn keep_only(&mut self, is_live: impl Fn(StepKey) -> bool) {
+    pub fn keep_only(&mut self, is_live: impl Fn(StepKey) -> bool, now: i64) {
+        let ended = Vec::from_iter(self.steps.keys().copied().filter(|&key| !is_live(key)));
+        ended.into_iter().for_each(|key| self.note_progress(key, now));
         self.early.retain(|&key, _| is_live(key));
         self.deadlines.retain(|&(key, ..), _| is_live(key));
         for (key, Step { launch, woken, arrivals, .. }) in self.steps.extract_if(.., |&key, _| !is_live(key))
@@ -467,9 +514,10 @@ impl Backups {
             let Cover { hosts, inlets, patience, judges, tallies, .. } =
                 self.covers.get_mut(&launch.plan).expect("its steps go with it");
             for &at in judges.iter().filter(|&&at| !arrivals[at].lacks_any()) {
-                let is_sender = |id: &&BackupId| inlets[at].parts.contains(&hosts.get(**id).0.part);
-                patience[at]
-                    .note_repeated(woken.iter().filter(is_sender).count() as f64 / inlets[at].senders as f64);
+                let repeated =
+                    woken.iter().map(|&id| hosts.get(id).0.part).filter(|it| inlets[at].parts.contains(it));
+                let cost: f64 = repeated.map(|part| if part.is_post() { COST_OF_A_SPARE } else { 1.0 }).sum();
+                patience[at].note_repeated(cost / inlets[at].senders as f64);
                 let replaced =
                     arrivals[at].statuses(&inlets[at]).filter(|it| it.first != Some(it.part.home()));
                 let replaced = BTreeSet::from_iter(replaced.map(|status| status.part));

@@ -11,7 +11,9 @@ const PATIENCE_SHARE: f64 = 0.25;
 /// It grows thrifty while backups are woken for more than this share of all its senders' steps.
 const MOST_REPEATED: f64 = 0.22;
 /// Thrift divides the steps that a backup stays awake for, and its root multiplies patience. This is the most.
-const MOST_THRIFT: f64 = 32.0;
+const MOST_THRIFT: f64 = 256.0;
+/// It starts at one for every so many backups in the plan, since each has more receivers to find it late.
+const BACKUPS_FOR_THRIFT: f64 = 16.0;
 /// A backup that has been quicker than a late machine stays awake for up to this many steps, since such a machine tends to be late again.
 const MOST_STEPS_AWAKE: f64 = 16.0;
 /// It stays awake for at least this many, so that its guest's ids leave in time.
@@ -26,7 +28,7 @@ const MOST_CAUTION: f64 = 8.0;
 const FALSE_ALARM: f64 = 0.04;
 /// So many of those are undone by one that a backup fills.
 const FALSE_ALARMS_FOR_A_WIN: i32 = 6;
-/// A part that has sent nothing to compare it with is late once its step has taken this long, and three times the usual.
+/// A part that has sent nothing to compare it with is late once its step has been the oldest for this long, and for three times the usual.
 const LONGEST_WAIT: f64 = 5e8;
 /// The share that is repeated follows about this many steps.
 const STEPS_REMEMBERED: f64 = 8.0;
@@ -55,8 +57,8 @@ impl Usual {
 pub(super) struct Patience {
     /// The usual time from one step to the next, while there is work.
     period: Usual,
-    /// The usual time from a step's launch to its last transfer.
-    latency: Usual,
+    /// For each fan-in, the latest few times from its quorum to its end.
+    spreads: Vec<VecDeque<i64>>,
     last_ended: i64,
     caution: f64,
     thrift: f64,
@@ -66,12 +68,17 @@ pub(super) struct Patience {
 
 impl Default for Patience {
     fn default() -> Self {
-        let (period, latency) = Default::default();
-        Self { period, latency, last_ended: i64::MIN, caution: 1.0, thrift: 1.0, repeated: 0.0 }
+        let (period, spreads) = Default::default();
+        Self { period, spreads, last_ended: i64::MIN, caution: 1.0, thrift: 1.0, repeated: 0.0 }
     }
 }
 
 impl Patience {
+    /// For a workspace's first plan, which has so many backups.
+    pub fn among(backups: usize) -> Self {
+        Self { thrift: (backups as f64 / BACKUPS_FOR_THRIFT).clamp(1.0, MOST_THRIFT), ..Self::default() }
+    }
+
     /// For the next plan, whose machines are likely to be as late as this one's.
     pub fn successor(&self) -> Self {
         Self { caution: self.caution, thrift: self.thrift, repeated: self.repeated, ..Self::default() }
@@ -85,8 +92,20 @@ impl Patience {
     /// Notes that the last transfer of a step has come.
     pub fn note_end(&mut self, launched: i64, now: i64) {
         self.period.note(now - launched.max(self.last_ended));
-        self.latency.note(now - launched);
         self.last_ended = now;
+    }
+
+    /// Notes how long after its quorum a fan-in has been filled.
+    pub fn note_spread(&mut self, fan_in: u32, time: i64) {
+        self.spreads.resize_with(self.spreads.len().max(fan_in as usize + 1), VecDeque::new);
+        self.spreads[fan_in as usize].truncate(TIMES_REMEMBERED - 1);
+        self.spreads[fan_in as usize].push_front(time.max(0));
+    }
+
+    /// How long that takes even when nobody is late, as where senders take turns on a full link. A median would count the waits for
+    /// backups, and so lengthen them.
+    pub fn usual_spread(&self, fan_in: u32) -> i64 {
+        self.spreads.get(fan_in as usize).into_iter().flatten().copied().min().unwrap_or(0)
     }
 
     /// Notes for what share of its senders a step had woken backups. Every receiver hears of those, so all grow thrifty together.
@@ -118,9 +137,9 @@ impl Patience {
         (patience * (1 + lead) as f64) as i64
     }
 
-    /// From a step's launch, whatever has come.
-    pub fn after_launch(&self) -> i64 {
-        (LONGEST_WAIT + 3.0 * self.latency.median) as i64
+    /// From the end of the step before, whatever has come.
+    pub fn without_progress(&self) -> i64 {
+        (LONGEST_WAIT + 3.0 * self.period.median) as i64
     }
 }
 

@@ -347,6 +347,20 @@ fn a_backup_sleeps_until_its_part_is_late_and_then_gets_what_every_sender_has_ke
 }
 
 #[test]
+fn a_part_that_is_as_far_behind_in_every_step_is_not_late() {
+    let mut bench = Bench::new(false);
+    for _ in 0..20 {
+        bench.launch(&[]);
+        bench.frozen.insert(2);
+        bench.wait(30);
+        bench.frozen.clear();
+        bench.settle();
+    }
+    assert_eq!((bench.staged().len(), bench.tally(2)), (20, (0, 0)));
+    bench.finish();
+}
+
+#[test]
 fn an_absent_machine_is_sent_nothing_and_joins_the_present_step_when_it_is_back() {
     let mut bench = Bench::new(false);
     for _ in 0..200 {
@@ -382,6 +396,21 @@ fn backups_are_woken_even_if_too_few_have_come_to_compare_with() {
     bench.heartbeats();
     assert_eq!(bench.staged().len(), 1);
     assert_eq!(LEAVES.map(|leaf| bench.tally(leaf).0), [0, 1, 1, 1]);
+    bench.finish();
+}
+
+#[test]
+fn a_long_wait_for_what_has_no_backup_wakes_backups_only_for_the_oldest_step() {
+    let mut bench = Bench::new(false);
+    bench.frozen.insert(SOURCE);
+    (0..16).for_each(|_| bench.launch(&[]));
+    for milliseconds in [600, 100, 100, 100] {
+        bench.wait(milliseconds);
+        bench.heartbeats();
+    }
+    bench.frozen.clear();
+    bench.settle();
+    assert_eq!((bench.staged().len(), LEAVES.map(|leaf| bench.tally(leaf).0)), (16, [1; 4]));
     bench.finish();
 }
 
