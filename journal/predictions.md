@@ -44,6 +44,31 @@ Somebody may delete only what is not hidden. So names have a tag too, and a pred
 With half of the files, a parameter task for each core gave 1.5 to 1.7 million and 47%. The longest gaps were then at the files' ends, since the look at the history waited for its session's steps. On a second session it was 1.6 to 1.8 million and 75%.
 On 32 cores and the whole table, nine rounds made 1.3 to 2.4 million on 55 to 83%, and the three that the host left alone 2.1 to 2.4 million on 76 to 83%. PyTorch was not run there, nor in turns with the last form.
 
+### Against PyTorch, by the core
+
+On three cores of a host with a load of 80 to 230, with a table of 1 GB and 8 of the 32 files. PyTorch had a process a core over one shared table, and read and wrote with pyarrow. Each entry has the second and third rounds of one run, as examples a second.
+
+| Examples a tower or batch | Stepwise | PyTorch, just afterwards |
+|--:|--:|--:|
+| 1,024 | 354,000 and 305,000 | 207,000 and 186,000 |
+| 1,024, at another time | 408,000 and 398,000 | 331,000 and 337,000 |
+| 4,096 | 434,000 and 410,000 | 318,000 and 374,000 |
+
+Others had a share of those cores, so processor time says more: 3.8 to 5.7 µs an example, without the client, against PyTorch's 5.3 to 7.3. **Twice as fast is missed.** A profile of 5.7 µs an example, with the start and the client, shows why:
+
+| | µs an example |
+|---|--:|
+| The matrix products | 0.6 |
+| Finding the distinct ids, in each tower and again for the shards | 0.8 |
+| Copies, and two vectorized loops that the profile does not name, probably the gathering and stitching of rows | 0.9 |
+| Decoding Parquet | 0.7 |
+| Making rows that were never written | 0.3 |
+| The client and the master | 1.0 |
+| All else, of which no function has over 0.06 | 1.4 |
+
+PyTorch reads each row once, straight from shared memory. We route ids to the task that owns the rows and copy those back, as between machines. A read-only step on one host could look into the shards' memory itself, at a pinned version, which should save about a third. That was not built.
+One parameter task, and so one route, gave 250,000: that task was then the limit.
+
 ## What is left
 
 - One task takes in all the results, so wide rows are bound by one machine's link. A writer in each replica needs the fetches from before they are joined.

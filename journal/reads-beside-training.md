@@ -28,6 +28,9 @@ That is short of 10,000. Those clients are bound by their own round trips, on a 
 
 On a box of 32 cores, with no further change, three runs gave 7,100, 6,700 and 3,100 with no other shard, and 6,500, 6,000 and 4,300 beside 4,000. One client alone takes 0.3 ms a read, of which Python has 0.06. A score beside training took 2.6, 3.5 and 4.1 ms there.
 
+On three cores of a host with a load of over 100, eight clients made 1,400 to 2,700 reads a second, and `3369f216` 3,300 to 3,400. Ours lacked link-time optimization. A read took 160 to 250 µs of the master, 65 to 85 of the agent and 15 to 20 of the task, and 200 of a client that ran alone.
+So the rows are a twentieth of the cost, and the rest is a path through three other processes and their threads. Nothing was changed: no one function stands out, and that host could not show a gain of a tenth.
+
 ## A score waited for sixteen writers
 
 **Problem.** A step that writes nothing was launched on the newest versions, so it took 400 ms beside steps of 31 ms. The way to

@@ -70,6 +70,43 @@ At the full 4 GB, on 16 cores of another box, three runs each. Its host took the
 Two of the runs with 100,000 gave no figure. One ran out of time, and in the other the benchmark's own idle limit had seemingly passed before the old files were read. Every run that ended had each row once.
 **So 5 s is met only on a quiet box, and is far off on real machines.** Those trained 52,000 examples a second and shipped 6 deltas of 247 MB, so both the steps and the shipping fell behind.
 The leader's log shows three lags, none of them profiled. It forecast 0.10 s for a step, where 0.06 would keep up. Saves of 330 to 470 MB came every 5 to 6 s. And the first three deltas took 2, 5 and 13 s to export, all through one gateway and the client's 4 cores.
-Each lag makes the next save larger. So the export is the first thing to take off the client, which the table above had dismissed on one box.
+Each lag makes the next save larger. So the export was the first thing to mend, which the table above had dismissed on one box.
 
-**What is missing.** No shipment is deleted, and no whole export is written along the way, so a new server reads every delta. `sw.serving.apply` keeps a base up to date meanwhile.
+## A delta from the save alone
+
+**Problem.** A delta compared the new rows with the old ones, which lie in every older layer. A bucket gives ranges within 1 MiB of each other together, so each delta fetched most of what had ever been saved, and took longer with every save.
+
+| Option | Verdict |
+|---|---|
+| The shards write the delta as they save | Not built. It is a second thing for each save to get right through faults, in a root that workers may write. And one server must take in every delta through one link, so one process can make them as fast as they are of use |
+| A shipment is links to, or copies of, the save's own parts | Not built. It is a new format, has compaction's rows too, cannot be rounded, and SeaweedFS's gateway is the one that copies |
+| Ship every row of the newer parts, uncompared | Not built. A delta would no longer be exact, and a full save would ship the whole table |
+| **Remember each shipped row's term of the checksum** | Chosen. Eight bytes say whether a row has changed, and are what the delta must take out of the sum. So the deltas keep their very bytes, which a test holds against a stateless export |
+
+Two smaller changes went in with it, and are in both columns below. A checkpoint that was saved on top of the old one needs none of the parts that compaction has dropped. And the new parts are all asked for at once.
+
+| Three cores of a busy host, 24,000 examples a second, a table of 1 GB, 15 s, one run each | Without the terms | With them |
+|---|--:|--:|
+| A folder: MB read for the 14th delta, of about 30 MB | 332 | 36 |
+| A folder: the export's median, and fresh at the 99th percentile | 0.37 s, 2.6 s | 0.14 s, 3.0 s |
+| SeaweedFS on the same cores: the same | 2.7 s, 11.4 s | 0.30 s, 5.3 s |
+
+In a folder it makes no file fresher within 15 s, though the reads were still growing by 20 MB a delta. `bench online` now gives each phase's seconds. These are medians, with the terms:
+
+| | Until trained | Save | Naming | Export | The server's read | Fresh: median, 99th percentile |
+|---|--:|--:|--:|--:|--:|--:|
+| A folder | 0.43 | 0.49 | 0.03 | 0.14 | 0.09 | 1.7, 3.0 |
+| SeaweedFS | 0.81 | 1.51 | 0.06 | 0.30 | 0.15 | 3.6, 5.3 |
+| A folder with 100,000 old files, at 12,000 a second and 0.25 GB | 1.35 | 0.58 | 0.05 | 0.13 | 0.08 | 2.6, 3.6 |
+| 12,000 a second and 0.5 GB, while a compute machine, a parameter machine and the leader are killed | 0.89 | 0.73 | 0.05 | 0.15 | 0.09 | 2.4, 5.8 |
+| The same with one copy | 34.2 | 0.61 | 0.04 | 0.13 | 0.07 | 37.0, 56.2 |
+
+The rest is the wait for the next save to begin. **So the save is now the largest part,** and it counts one and a half times when saves run back to back. Half of its bytes are the optimizer's, which no server wants.
+With one copy, a lost parameter machine is waited for through its grace of 45 s, so 30 s needs two copies or a shorter `--shard-grace`.
+
+A flat folder of 100,000 files still costs a listing for each change. A file used to wait for a second listing, to see that its time held still, and now waits 50 ms. That came after the run above, and was not timed.
+
+**What stands.** The terms take 1 GiB for 2^27 rows, and rows beyond those are compared through the store. A table by key of over 2^26 rows is exported as lists, whose checksums are of whole files, so each of its deltas still reads all its written rows twice.
+The first delta of a program reads the old checkpoint once, for its terms.
+
+**What is missing.** No shipment is deleted, and no whole export is written along the way, so a new server reads every delta. `sw.serving.apply` keeps a copy of the base up to date meanwhile.

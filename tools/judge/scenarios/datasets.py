@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -70,7 +71,8 @@ def expiring_files(site: Stage) -> None:
 def _following(session: sw.Session, folder: Path) -> tuple[sw.CompiledStep, sw.data.Followed]:
     """Counts each row, and mixes the batches in order into one number."""
     g = sw.Graph()
-    data = sw.data.parquet(g, "log", folder, {"id": "int64"}, 20, seed=1, follow=True, idle_seconds=3.0)
+    opening = sw.data.delta if (folder / "_delta_log").exists() else sw.data.parquet
+    data = opening(g, "log", folder, {"id": "int64"}, 20, seed=1, follow=True, idle_seconds=3.0)
     ids, order = sw.replicate(data.batch, 2)()["id"], g.variable("order", (), "int64")
     seen = g.variable("seen", (ROWS * NIGHTS,), "int64", shards=3)
     return session.compile(updates=[seen.scatter_add(ids, 1), order.assign(sw.hash(order + ids.sum()))]), data
@@ -79,16 +81,35 @@ def _following(session: sw.Session, folder: Path) -> tuple[sw.CompiledStep, sw.d
 def landing_files(site: Stage) -> None:
     """Files land all through each fault. What is published has each row once, and replays bit for bit."""
     (folder := site.data / "landing").mkdir()
-    publication = sw.Publication(site.data / "published", store=site.store.url)
+    _follow(site, folder, lambda ids: write(folder / f"{site.rng.getrandbits(48):x}.parquet", ids))
+
+
+def growing_table(site: Stage) -> None:
+    """The same for the commits to a Delta table, which is compacted now and then."""
+    import deltalake
+    import pyarrow as pa
+
+    def append(ids: np.ndarray) -> None:
+        deltalake.write_deltalake(folder, pa.table({"id": ids}), mode="append")
+        if site.rng.random() < 0.1:
+            deltalake.DeltaTable(folder).optimize.compact()
+
+    deltalake.DeltaTable.create(folder := site.data / "table", pa.schema({"id": pa.int64()}))
+    _follow(site, folder, append)
+
+
+def _follow(site: Stage, folder: Path, add: Callable[[np.ndarray], None]) -> None:
+    publication = sw.Publication(site.data / f"published-{folder.name}", store=site.store.url)
+    workspace = f"following-{folder.name}"
 
     def land(night: int) -> None:
         for ids in np.array_split(night * ROWS + np.arange(ROWS), 40):
-            write(folder / f"{site.rng.getrandbits(48):x}.parquet", ids)
+            add(ids)
             time.sleep(0.1)
 
     def follow(night: int) -> None:
         landing = in_background(lambda: land(night))
-        with site.cluster.session("following", "online", USER) as session:
+        with site.cluster.session(workspace, "online", USER) as session:
             sw.fit(*_following(session, folder), 4, 0.5, publish=publication, progress=False)
             landing.result(PATIENCE)
             sw.fit(*_following(session, folder), publish=publication, progress=False)
@@ -96,7 +117,7 @@ def landing_files(site: Stage) -> None:
     with site.training() as cluster:
         for night in range(FAULTS):
             site.under_a_fault(lambda it=night: follow(it))
-        with cluster.session("following", user=USER) as session, sw.serial() as serial:
+        with cluster.session(workspace, user=USER) as session, sw.serial() as serial:
             step, again = _following(serial, folder)
             for group in _following(session, folder)[1].taken(session):
                 for _ in range(again.take(serial, group)):
@@ -152,4 +173,4 @@ def predictions(site: Stage) -> None:
             site.under_a_fault(lambda it=number: predict(site.data / f"scores-{it}", trains=it % 2 == 1))
 
 
-SCENARIOS = [expiring_files, landing_files, predictions]
+SCENARIOS = [expiring_files, landing_files, growing_table, predictions]
