@@ -42,6 +42,6 @@ A second reader went through every test that changed since `3552af84`. The seven
 | The planner's two tests of twins | Their replacement streams one host at a time, and none stalls a machine. The simulator and real processes do |
 | `a_save_ends_in_time_if_the_log_is_lost…`, a known issue | Any late save among 3,000 timings of its scenario shows it, where one seed had to wait 32.1 s |
 | `test_a_cluster_that_may_have_other_users_runs_no_code` | Its refusal has gone. Nothing now tests `--insecure` with `--python` |
-| The judge's `tight_recoveries` | Its tables are counted by the leader, but never filled |
+| The judge's `tight_recoveries` | Its tables were counted by the leader, but never filled. They now are, and are made after both machines have joined, since a levelling had come to refuse the last |
 
 [Rows that take no memory until they are written](unwritten-rows.md) had emptied five more tests of memory or loading, two of them with no failure to show it. Those now fill their tables. The search was by pattern, so there may be others.

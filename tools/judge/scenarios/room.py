@@ -107,11 +107,12 @@ def tight_recoveries(site: Stage) -> None:
     cluster.session("dropped", user=USER).drop_workspace()
 
     sizes = [140, 280, 210, 210]
-    for index, mib in enumerate(sizes):
-        if index == 2:
-            cluster.add_machine(1, 0)
-            cluster.wait_until_up()
-        with cluster.session(f"model-{index}", user=USER) as session:
+    cluster.add_machine(1, 0)
+    cluster.wait_until_up()
+    sessions = [cluster.session(f"model-{index}", user=USER) for index in range(len(sizes))]
+    # Each goes to the emptier task, so they fit only if the largest comes first.
+    for mib, session in sorted(zip(sizes, sessions, strict=True), key=lambda it: -it[0]):
+        with session:
             fill(session, "table", mib)
             session.save(progress=False)
     inject.kill(cluster.machines)
