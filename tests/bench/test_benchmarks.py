@@ -53,17 +53,11 @@ def test_backups_are_reported_as_shares_of_steps_and_of_results():
 
 def test_a_run_that_a_time_limit_ends_prints_its_figures_and_drops_its_workspace(cluster):
     command = [Path(sys.executable).with_name("stepwise"), "bench", "larkspur", "--shard-mb=0.5", "--json"]
-    with sw.connect(cluster.address, "watcher") as session:
-
-        def steps() -> dict[str, int]:
-            return {it["name"]: it["step"] for it in session.status()["workspaces"]}
-
-        before = steps().keys()
-        with subprocess.Popen([*command, f"--connect={cluster.address}"], stdout=subprocess.PIPE) as run:
-            eventually(lambda: any(step > 50 for name, step in steps().items() if name not in before))
-            run.terminate()
-            found = json.loads(run.communicate()[0].splitlines()[-1])
-        assert run.returncode == 130 and steps().keys() == before
+    with subprocess.Popen([*command, f"--connect={cluster.address}"], stdout=subprocess.PIPE) as run:
+        eventually(lambda: any(it["step"] > 50 for it in cluster.status()["workspaces"]))
+        run.terminate()
+        found = json.loads(run.communicate()[0].splitlines()[-1])
+    assert run.returncode == 130 and cluster.status()["workspaces"] == []
     assert found["cut_short"] and found["steps"] > 30 and found["steps_per_minute"] > 0
 
 
