@@ -296,7 +296,8 @@ def test_so_is_a_small_one_of_old_files(tmp_path, parts, taken):
     if taken == "by night":
         train(session, tmp_path, **sizes)
     with pytest.raises(sw.InvalidRequest, match=r"merged\.parquet, with rows of"):
-        step, data = model(session, tmp_path, idle_seconds=1, **sizes)
+        # The refusal ends the loop, which must not be idle before it has read the files that are merged.
+        step, data = model(session, tmp_path, idle_seconds=60, **sizes)
         if taken != "by this loop":
             merge()
         sw.fit(step, data, 1, on_result=lambda *_: session.read("seen")[:12_000].all() and merge())
