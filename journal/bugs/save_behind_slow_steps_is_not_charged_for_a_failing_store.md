@@ -1,6 +1,6 @@
 # A save behind slow steps is not charged for a failing store
 
-**Open.** Seed 29 of the simulator's `pacing` found it, and pacing has no part in it.
+**Still open.** Seed 29 of the simulator's `pacing` found it, and pacing has no part in it.
 
 A save waited 25.5 s behind its own session's steps, which kept committing on slowed machines. The store was away for the last 20 s of that, and for 2 s more. The save then succeeded, 30.5 s after it was asked for.
 The promise lets a call wait behind steps only while all that it needs is within reach, so it should have ended by 30 s.
