@@ -69,7 +69,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 - [Fewer frames, and which exchange to take](fewer-frames.md)
 - [Late and dead are alike](late-and-dead.md): the leader's side of backups, and [one account of lost time](one-account.md)
 - [One exchange: a tree of parts](one-exchange.md), [twins](twins.md), [choosing backups](choosing-backups.md), and [hundreds of machines](hundreds-of-machines.md)
-- [Taking far rows, launches and sums off the chain](off-the-chain.md), and [pairs, backups and laggards](laggards.md)
+- [Taking far rows, launches and sums off the chain](off-the-chain.md), [pairs, backups and laggards](laggards.md), and [posts and spare owners](posts.md)
 - [One frame each way](one-frame-each-way.md)
 - [Where the main job's time goes on one box](main-job-on-one-box.md), and [a second look at it and at `solo`](one-box-again.md)
 - [What a process pays for waking cold](waking-cold.md)

@@ -8,7 +8,7 @@ Each note in [`bugs/`](bugs) is listed once. The causes are model-labelled, from
 | [The store was trusted, or tidied, on too little evidence](#the-store-was-trusted-or-tidied-on-too-little-evidence) | 85 |
 | [Intent was guessed](#intent-was-guessed) | 69 |
 | [Time was charged to the wrong call, or to none](#time-was-charged-to-the-wrong-call-or-to-none) | 68 |
-| [Memory or room was not counted](#memory-or-room-was-not-counted) | 64 |
+| [Memory or room was not counted](#memory-or-room-was-not-counted) | 65 |
 | [Arithmetic, gradients and the meaning of a graph](#arithmetic-gradients-and-the-meaning-of-a-graph) | 57 |
 | [A record was missing, or was not handed on](#a-record-was-missing-or-was-not-handed-on) | 53 |
 | [Something changed between a check and its use](#something-changed-between-a-check-and-its-use) | 48 |
@@ -19,11 +19,11 @@ Each note in [`bugs/`](bugs) is listed once. The causes are model-labelled, from
 | [Files and services are not as specified](#files-and-services-are-not-as-specified) | 37 |
 | [Processes, signals and threads](#processes-signals-and-threads) | 36 |
 | [A repeat was taken for a new call, or the reverse](#a-repeat-was-taken-for-a-new-call-or-the-reverse) | 31 |
-| [Health was misjudged](#health-was-misjudged) | 25 |
+| [Health was misjudged](#health-was-misjudged) | 26 |
 | [Access and credentials](#access-and-credentials) | 26 |
 | [An earlier release](#an-earlier-release) | 23 |
 | [A cost grew with the workspace, and not with the work](#a-cost-grew-with-the-workspace-and-not-with-the-work) | 17 |
-| [An error, status or alert misled](#an-error-status-or-alert-misled) | 13 |
+| [An error, status or alert misled](#an-error-status-or-alert-misled) | 14 |
 | [A test was wrong](#a-test-was-wrong) | 5 |
 
 ## A traced model differed from its source
@@ -387,7 +387,6 @@ The bound of 30 s rests on telling a stall from honest work, for each kind of wa
 
 Each buffer, queue and copy had an allowance of its own, or none.
 
-- [The room of a table with billions of rows was counted wrongly](bugs/elastic_tables_were_counted_wrongly.md)
 - [The reads of abandoned warm starts piled up on a task](bugs/abandoned_file_reads_escape_task_memory.md)
 - [The small writes of abandoned warm starts, and their ids, took any amount of a task's memory](bugs/abandoned_small_writes_escape_task_memory.md)
 - [The writes of abandoned warm starts took any amount of a task's memory](bugs/abandoned_writes_escape_task_memory.md)
@@ -399,10 +398,12 @@ Each buffer, queue and copy had an allowance of its own, or none.
 - [A delayed dense step that only just fits is refused when it is planned again](bugs/delayed_dense_step_that_only_just_fits_is_refused_when_planned_again.md)
 - [A dense step that only just fits fails after a failover](bugs/dense_step_that_only_just_fits_fails_after_a_failover.md)
 - [Dropped variables came back and crowded out a saved model](bugs/dropped_variables_return_and_crowd_out_a_saved_model.md)
+- [The room of a table with billions of rows was counted wrongly](bugs/elastic_tables_were_counted_wrongly.md)
 - [Finished evaluations exhaust the masters for good](bugs/finished_evaluations_exhaust_the_masters_for_good.md)
 - [`fit` keeps its callback's constants beyond its limit](bugs/fit_keeps_its_callbacks_constants.md)
 - [Forks and warm starts escape the store's limit](bugs/forks_and_warm_starts_escape_the_store_limit.md)
 - [Forks at once take a task past its memory](bugs/forks_at_once_take_a_task_past_its_memory.md)
+- [A guest took the memory that its host's own tower needed](bugs/guest_takes_its_hosts_memory.md)
 - [The headers of many safetensors files took any amount of a task's memory](bugs/headers_of_many_files_escape_task_memory.md)
 - [A large read of empty rows is called overloaded](bugs/large_read_of_empty_rows_is_called_overloaded.md)
 - [A late machine made a step that fits fail for memory](bugs/late_machine_fails_a_step_for_memory.md)
@@ -949,12 +950,13 @@ A slow, full or idle link looks like a dead one, and a stuck process can look we
 - [Removing a master beside a hung disk stops the cluster](bugs/removing_a_master_beside_a_hung_disk_stops_the_cluster.md)
 - [Several very slow machines are not always found within 3 s](bugs/several_stragglers_are_found_late.md)
 - [A clock that slipped made a healthy link seem silent](bugs/slipped_clock_makes_a_link_seem_silent.md)
+- [A slow machine kept its heavy towers](bugs/slow_machine_keeps_its_heavy_towers.md)
+- [Slow steps in flight woke every backup](bugs/slow_steps_in_flight_wake_every_backup.md)
 - [A store stayed refused after it was mounted again](bugs/store_stays_refused_after_a_remount.md)
 - [A master whose coordinator was stuck looked healthy](bugs/stuck_master_looks_healthy.md)
 - [One stuck read made a slow folder fail for ever](bugs/stuck_read_makes_a_slow_folder_fail_for_ever.md)
 - [The bytes that a peer took hid its faults](bugs/taken_bytes_hid_faults.md)
 - [Waits for room for a header looked like a hung folder](bugs/waits_for_header_room_look_like_a_hung_folder.md)
-- [A slow machine kept its heavy towers](bugs/slow_machine_keeps_its_heavy_towers.md)
 
 ## Access and credentials
 
@@ -1046,6 +1048,7 @@ A slow, full or idle link looks like a dead one, and a stuck process can look we
 - [A save that faults had worn out blamed the store](bugs/save_that_faults_wore_out_blames_the_store.md)
 - [`StepwiseStalled` misses a total stall](bugs/stalled_alert_misses_a_total_stall.md)
 - [The status counted copies that were gone](bugs/status_counts_copies_that_are_gone.md)
+- [A trace blamed a late owner that nobody had waited for](bugs/trace_blames_a_laggard_that_is_an_owner.md)
 
 ## A test was wrong
 

@@ -132,7 +132,7 @@ A steady owner's agent is busy for 7 to 9 ms a step and sends 2.6 MB, so fewer o
 
 ## Not done
 
-- **An owner's own towers have no backup,** and that should come next. The cheapest way is to turn it round: plan each owner on a made-up machine with no towers, and seat that part as a guest that has registers, one host, and reports. Every real machine's own part is then a leaf.
+Owners and their towers [have backups now](posts.md), and that entry also corrects the rules above for when to wake.
+
 - A host is sent the dense weights twice, once for each seat, and runs its guest after its own part. The model says that halving a guest's cost is worth 6%.
-- The usual times start from a plan's first step. If that waited for long, backups are slow to wake for some tens of steps.
 - A laggard learns that a step is done only from the watermark, so after a stall it runs a few steps in vain.

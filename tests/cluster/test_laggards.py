@@ -1,6 +1,7 @@
 """A machine whose replicas have a backup may die or freeze under load, and no epoch ends."""
 
 import contextlib
+import time
 from collections import deque
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
@@ -178,3 +179,33 @@ def test_the_steps_start_again_when_every_machine_of_a_part_has_died():
                 signals.send(pid, SIGKILL)
         job.run(100)
         assert job.workspace()["epoch"] > epoch
+
+
+def test_a_step_whose_guests_take_their_hosts_memory_goes_on_without_backups():
+    """Each tower takes about 50 MiB until the others have come, which the planner cannot know."""
+    limits = {"compute_memory": "64MiB", "parameter_memory": "16MiB"}
+    with sw.local(1, 4, machines=5, **limits) as cluster, cluster.session() as session:
+        g = sw.Graph()
+        w, rows = (
+            g.variable("w", (8, 4096), init=sw.init.normal(std=0.1, seed=1)),
+            g.input("rows", (), "int64"),
+        )
+
+        def tower(x):
+            h = sw.tanh(sw.repeat(x, rows, axis=0) @ w)
+            return sw.square(h - sw.all_mean(h.mean(axis=0)) * 0.5).mean()
+
+        loss, x = sw.replicate(tower, 4)(g.input("x", (4, 8))).mean(), np.ones((4, 8), "float32")
+        placer = sw.Exchange(form="flat", machines="all", cover="backups")
+        step = session.compile(loss, sw.optim.Adam(0.01).minimize(loss), placer=placer)
+        for _ in range(20):
+            step.run({"x": x, "rows": 3})
+        machines = {it.machine for it in cluster.nodes("compute")}
+        agents = [it.pid for it in cluster.nodes("agent") if it.machine in machines]
+        for agent in agents * 4:
+            with frozen([agent]):
+                result = step.submit({"x": x, "rows": 800})
+                time.sleep(0.15)
+            result.result(30)
+        assert session.status()["workspaces"][0]["epoch"] <= 3
+        assert "Backups:" not in str(step.explain())
