@@ -68,6 +68,7 @@ At first samples were kept of the last 32 files, the last 32 even ones, and so o
 | **Commit each whole sample with its file, and keep one index of all** | Chosen. It costs about 400 bytes of log a file |
 
 A search used to build its tables from all the samples that it was given. The index now outlives it, and only the samples of which a witness was seen are judged.
+With 100,000 samples, a file of 24,000 rows takes 13 to 14 ms to search, against 5 to 7 with 100, and the index takes 1.2 KB a file. A start builds it in 1.1 s, where one insertion at a time took 5.1 (one run each, in processor time on a busy host).
 One rule covers files from nights, from `take`, from a time when files expired, and a change of columns: no segment is taken while a file that should be there has no sample.
 
 ## Delta tables
@@ -86,6 +87,7 @@ The second request of a look reads the commit before again. Without it, a table 
 A `RESTORE` can bring back a compaction's file as new data with no removal, so that one operation is refused by its name.
 
 `only_new` is refused, and not built on the ledger, which would have to guess what the log states. Partitions are still read from paths, so a file whose path disagrees with the log is refused.
+A generator of untidy files showed that an empty commit passed for one that adds nothing. A table that is being copied can show such a file, so an empty commit is now waited for, and one that grows is read again.
 It has been tried on tables that the `deltalake` package wrote, in a folder and in a scripted bucket, and on none of Spark's.
 
 ## What is left

@@ -147,7 +147,7 @@ pub fn find_copy(
     known: Arc<Samples>,
 ) -> Result<(Vec<u64>, Option<[usize; 2]>)> {
     let mut search = Search { given: Index::default(), known };
-    samples.into_iter().for_each(|it| search.given.add(it));
+    search.given.add(samples);
     let search = Arc::new(search);
     let together = Arc::new(Mutex::new(Tally::default()));
     let indices: HashMap<_, _> = names.iter().cloned().zip(0..).collect();
@@ -187,9 +187,9 @@ pub fn find_copy(
 pub struct Samples(RwLock<Index>);
 
 impl Samples {
-    /// It is numbered after those before.
-    pub fn add(&self, sample: Sample) {
-        self.0.write().expect("indexing does not panic").add(sample);
+    /// They are numbered after those before.
+    pub fn add(&self, samples: Vec<Sample>) {
+        self.0.write().expect("indexing does not panic").add(samples);
     }
 }
 
@@ -205,14 +205,22 @@ struct Index {
 }
 
 impl Index {
-    fn add(&mut self, (sum, mut words): Sample) {
-        let at = self.samples.len();
-        if let [start, whole @ (1..)] = Vec::from_iter(words.drain(..words.len().min(2)))[..] {
-            self.runs.entry(start).or_default().push((whole, at));
+    fn add(&mut self, samples: Vec<Sample>) {
+        let mut owners = Vec::new();
+        for (sum, mut words) in samples {
+            let at = self.samples.len();
+            if let [start, whole @ (1..)] = Vec::from_iter(words.drain(..words.len().min(2)))[..] {
+                self.runs.entry(start).or_default().push((whole, at));
+            }
+            owners.extend(words.iter().map(|&witness| (witness, at)));
+            self.samples.push((sum, words));
         }
-        self.owners.extend(words.iter().map(|&witness| (witness, at)));
-        self.firsts.extend(words.iter().map(|&witness| top(witness, FIRST_COLUMN_BITS) as u32));
-        self.samples.push((sum, words));
+        self.firsts.extend(owners.iter().map(|it| top(it.0, FIRST_COLUMN_BITS) as u32));
+        // A loop's start adds millions, and to build a tree of them at once is several times as quick.
+        match self.owners.is_empty() {
+            true => self.owners = BTreeSet::from_iter(owners),
+            false => self.owners.extend(owners),
+        }
     }
 
     /// The samples that have a witness with these top bits of a hash.

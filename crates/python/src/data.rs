@@ -152,12 +152,11 @@ impl Samples {
 
     /// Each is its sum and then its other words, little-endian.
     fn add(&self, py: Python<'_>, samples: Vec<Vec<u8>>) {
-        py.detach(|| {
-            for sample in samples {
-                let mut words = sample.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
-                self.0.add((words.next().unwrap_or(0), words.collect()));
-            }
-        });
+        let decode = |sample: Vec<u8>| {
+            let mut words = sample.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
+            (words.next().unwrap_or(0), words.collect())
+        };
+        py.detach(|| self.0.add(samples.into_iter().map(decode).collect()));
     }
 }
 
