@@ -156,9 +156,7 @@ impl Cluster {
 
     /// Copies a stopped member's disk, for [`Self::rewind`].
     pub fn back_up(&self, member: usize) {
-        let backup = self.disk(member).with_extension("old");
-        let _ = std::fs::remove_dir_all(&backup);
-        copy(&self.disk(member), &backup);
+        copy(&self.disk(member), &self.disk(member).with_extension("old"));
     }
 
     pub fn rewind(&self, member: usize) {
@@ -327,13 +325,23 @@ pub fn await_some<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
 
 /// It starts no `cp`, since a child holds every test's listeners until it has begun its program, and a member could not restart.
 pub fn copy(from: &Path, to: &Path) {
-    std::fs::create_dir(to).unwrap();
-    for entry in from.read_dir().unwrap().map(Result::unwrap) {
-        let (from, to) = (entry.path(), to.join(entry.file_name()));
+    // A killed member's writer is a thread of this process, and may still be deleting spent segments.
+    await_some("a folder that keeps its files", || {
+        let _ = std::fs::remove_dir_all(to);
+        copy_once(from, to).inspect_err(|it| assert_eq!(it.kind(), std::io::ErrorKind::NotFound)).ok()
+    });
+}
+
+fn copy_once(from: &Path, to: &Path) -> std::io::Result<()> {
+    std::fs::create_dir(to)?;
+    for entry in from.read_dir()? {
+        let name = entry?.file_name();
+        let (from, to) = (from.join(&name), to.join(&name));
         if from.is_dir() {
-            copy(&from, &to);
+            copy_once(&from, &to)?;
         } else {
-            std::fs::copy(from, to).unwrap();
+            std::fs::copy(from, to)?;
         }
     }
+    Ok(())
 }

@@ -239,10 +239,16 @@ async fn a_request_over_the_limit_is_refused_unread_and_the_next_ones_are_served
     let sent = [(CallId(300), named(3 << 20)), (CallId(301), named(600 << 10)), (CallId(302), named(1))];
     sent.iter().for_each(|message| requests.queue(message).unwrap());
     let heard = async {
-        let first = inbox.recv().await.unwrap().input;
-        assert!(matches!(first, Input::Refused(_, CallId(300), client::Error::Limit(_))));
+        // A large request that is slow to arrive has pings asked in its client's place.
+        let mut next = async || loop {
+            match inbox.recv().await.unwrap().input {
+                Input::Request(_, _, Request::Ping) => {}
+                input => break input,
+            }
+        };
+        assert!(matches!(next().await, Input::Refused(_, CallId(300), client::Error::Limit(_))));
         for (call, request) in &sent[1..] {
-            let input = inbox.recv().await.unwrap().input;
+            let input = next().await;
             assert!(matches!(input, Input::Request(_, it, asked) if (it, &asked) == (*call, request)));
         }
     };
