@@ -71,6 +71,17 @@ The signal behind a check that feeds no write was not removed.
 
 The family `hosts` aims better: the hosts of one part, owners and spares among them, stop in turn, run short of memory or miscompute. It checks that no step is saved whose hosts had disagreed. `pacing` has thin links, grants and packing, and found [one late save](bugs/save_behind_slow_steps_is_not_charged_for_a_failing_store.md).
 
+| Rule removed | Seeds of `hosts` that fail |
+|---|--:|
+| Failures of a part's hosts add up | 10 of 300 |
+| A save waits for its hearing | 2 of 600 |
+| A host that lacks a committed step's registers says so | 1 of 600 |
+| A spare also runs the steps whose registers it lacks | None of 1,500 |
+| A step commits only once its registers have been sent | None of 400 |
+| A post's registers go once no step can recall them | None of 500, of which some were of `laggards` |
+
+**The last three are not shown to be needed,** and are not in the script. We guess that the first two of them only save an epoch, and the third only memory, neither of which the simulator counts for registers.
+
 ## Holders, which nothing covers
 
 Once compute machines were covered, two of ten real parameter machines set the pace: 27.2 ms a step with them and 19.7 without. Their wakes were 0.5 to 1.1 ms late against a median of 0.02, for minutes. That makes no straggler, and no step 40% slower than usual.
