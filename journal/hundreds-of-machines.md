@@ -60,6 +60,36 @@ They are in `cd75ac02`. The prototype's third hop, in which every zone repeats t
 | A third of many holders may be given no new shards, where it was an eighth | Not timed. On 22 holders in place of 44 the forecast is 3% slower |
 | Above 64 holders, their loans to an owner are merged within groups. Rows can then have owners with 256 holders, where it was 128 | On 1,000 machines the busiest has 188 frames in place of 338 |
 
+## The second sitting
+
+`8104ba09`, with the new defaults, took turns with `3369f216`, on hosts that had 20 to 27% stolen. Runs lasted about 20 s and had no saves. Figures are the mean ms a step from 5 to 20 s, and then over the whole run.
+
+| | `3369f216` | New | The prototype, once in that sitting |
+|---|---|---|---|
+| All tasks | 125, 135, 129 (144, 165, 139) | **68, 92, 93** (88, 111, 112) | `d-zones` 58 |
+| The same with no backups | | 135 (168) | |
+| The planner's choice | 61, 93 (75, 105) | **58, 60** (71, 77) | `b100` 44, `b50` 61 |
+
+- **On all tasks that is 1.8, 1.5 and 1.4 times `3369f216`, where the target is 1.7: missed.** The gain is the backups', since the nested tree without them is no quicker than the old striped one. They still repeat 40 to 49% of the work, and the prototype 6%.
+- **The planner's choice takes 1.31 and 1.34 times the best bare frames, where the target is 1.3: just missed.** It equals the prototype's own flat design on 50. `b100` has 100 machines and three hops, which we cannot express.
+- The first step comes after 4.5 to 7 s, and came after 2.6 to 5.5. The leader takes 0.55 to 0.68 cores, and took 0.34 to 0.54.
+- In a run of 43 s with a save, ten compute machines were lost at once. No step was lost, but it ended an epoch and paused for 1.1 s. Steps then took about 140 ms, where they had taken 85. The save was under way on both sides of the loss, and we do not know why they stayed slower.
+
+| ms after the last tower of the step before, in 11 traced steps on all tasks | Half | 90% | Last |
+|---|--:|--:|--:|
+| The launch has come | -1,335 | -1,330 | -1,203 |
+| Far rows are sent | -309 | -256 | -103 |
+| Far rows have come | -78 | -49 | 106 |
+| Gradients of the step before are sent | -71 | -54 | -14 |
+| Owners have updated | -27 | 0 | 14 |
+| Their values have come | 28 | 52 | 108 |
+| Towers begin | 33 | 43 | 81 |
+| Towers end | 49 | 66 | **122** |
+
+**The tail is still half of a step.** Up to the 90%, machines with towers were 7% computing, 9% sending, 0% on disk and 84% waiting, of which 65 points were for transfers between others. One stalled holder was the last to send
+its rows in all 11 steps, by 206 ms, so far rows came only about one step early. On all tasks no holder is left out. The limit is about 25 ms: four hops of 0.8, and the busiest machine's 4 MB and 116 frames each way, at 400 MB and 17,000 frames a second, with
+sending and receiving at once, and about 3 ms of towers.
+
 ## More machines must not cost more
 
 A scan of the forecast over clusters of growing size found two steps up, for the same 3,200 towers.
@@ -103,6 +133,10 @@ Counted for 4,000 towers on 800 + 200 machines, with backups and spares:
 
 No function has over a tenth of the planning. With five towers each, machines hold ragged subtrees and send over two dense gradients each. Four or eight tasks a machine would halve those bytes.
 
+**One box could not rehearse that.** On six shared cores, 1,000 machines starved until the leader lost its term, before the first step. With `--placer nested --cover backups`, 250 machines lost 5% and then their leader, and no step.
+That run took seconds a step and its save timed out, and it was before the worker's fixes for waking too many. With those, 100 machines did the same, repeated 29% of the work, and equal their replay.
+So the leader's load at 1,000 is an estimate: a recast's 7 core-seconds every 25 s or so, beside what it took before.
+
 ## Memory across two plans
 
 Each plan counted on all of its tasks' memory, so while one handed over to the next they could take twice that. A step now holds a share, which is one over its own plan's steps in flight, and the shares of one compiled step must not exceed one.
@@ -111,4 +145,5 @@ Each plan counted on all of its tasks' memory, so while one handed over to the n
 
 - A recast writes out all its programs before anyone asks whether it is better, and most are dropped. By the table above, that may be half of its time.
 - A backup's host is chosen without regard to zones, and siblings are likely to share one.
+- On all tasks, the stalled holders that a free plan would leave out decide how early far rows come.
 - Far rows of a nested plan are relayed by every machine, the least steady included.
