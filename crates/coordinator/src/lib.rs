@@ -264,8 +264,15 @@ impl Coordinator {
         self.durability.tick(&mut self.cx);
         let is_proven = |id| self.workspaces.get(&id).is_some_and(|it| it.durability.is_store_proven());
         let is_saving = |id| self.workspaces.get(&id).is_some_and(|it| it.snapshots().has_saves());
-        let mut rehomings =
-            self.home_finder.find_new_homes(&mut self.cx, self.durability.recovering(), is_proven, is_saving);
+        let may_load =
+            |id, shard, task| self.workspaces.get(&id).is_some_and(|it| it.shards().may_load(shard, task));
+        let mut rehomings = self.home_finder.find_new_homes(
+            &mut self.cx,
+            self.durability.recovering(),
+            is_proven,
+            is_saving,
+            may_load,
+        );
         for (id, workspace) in &mut self.workspaces {
             self.payer.set(Some(self.cx.payer_of(*id)));
             let rehoming = rehomings.remove(id);

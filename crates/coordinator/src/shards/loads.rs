@@ -120,6 +120,11 @@ impl Shards {
         matches!(self.states.by_copy.get(&(shard, task)), Some(State::Unknown | State::Loading(_)))
     }
 
+    /// Whether a task may yet be asked to load its copy.
+    pub fn may_load(&self, shard: ShardId, task: TaskId) -> bool {
+        matches!(self.states.by_copy.get(&(shard, task)), Some(State::Unknown | State::Missing))
+    }
+
     pub fn note_load_progress(&mut self, chore: ChoreId, thousandths: u16, now: Duration) {
         if let Some(copy) = self.states.loads.get(&chore)
             && let Some(State::Loading(done)) = self.states.by_copy.get_mut(copy)

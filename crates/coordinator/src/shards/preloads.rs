@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use stepwise_ledger::manifest::Serial;
 use stepwise_planner::Cluster;
@@ -16,12 +15,8 @@ use super::loads::is_in_store;
 use super::packing::{Homeless, Preferences, pack_preferring};
 use crate::context::Context;
 
-/// A task that has become a shard's home keeps its preload for this long, while the load waits for its turn.
-const KEPT_FOR_LOAD: Duration = Duration::from_secs(60);
-
-/// Each with when it was last wanted.
 #[derive(Debug, Default)]
-pub(super) struct Preloads(BTreeMap<(WorkspaceId, ShardId), (Preload, Duration)>);
+pub(super) struct Preloads(BTreeMap<(WorkspaceId, ShardId), Preload>);
 
 /// What decides a recipe, and who follows it.
 #[derive(Debug, PartialEq)]
@@ -38,26 +33,27 @@ impl Preloads {
 
     /// Where each shard is being read.
     pub fn tasks(&self) -> Preferences {
-        self.0.iter().map(|(&shard, (preload, _))| (shard, preload.task)).collect()
+        self.0.iter().map(|(&shard, preload)| (shard, preload.task)).collect()
     }
 
-    /// Begins those that are `wanted`, and cancels any that has no more use.
-    pub fn review(&mut self, cx: &mut Context, mut wanted: Preferences) {
+    /// Begins those that are `wanted`, and cancels the others, but for any whose task is its home now and `may_load` it yet.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        mut wanted: Preferences,
+        may_load: impl Fn(WorkspaceId, ShardId, TaskId) -> bool,
+    ) {
         let preload = |cx: &Context, (workspace, shard): (WorkspaceId, ShardId), task| {
             let metadata = cx.metadata(workspace);
             let rows = metadata.catalog[&shard.variable].sharding().range(shard.index);
             Preload { task, checkpoint: metadata.base, rows }
         };
-        self.0.retain(|&key @ (workspace, shard), (begun, wanted_at)| {
+        self.0.retain(|&key @ (workspace, shard), begun| {
             let is_wanted = wanted.get(&key).map(|&task| preload(cx, key, task) == *begun);
             if is_wanted == Some(true) {
                 wanted.remove(&key);
-                *wanted_at = cx.now;
             }
-            let entry =
-                cx.ledger.workspaces.get(&workspace).and_then(|it| it.metadata.catalog.get(&shard.variable));
-            let is_home = entry.is_some_and(|it| it.homes.get(shard.index as usize) == Some(&begun.task));
-            let stays = is_wanted.unwrap_or(is_home && cx.now - *wanted_at < KEPT_FOR_LOAD);
+            let stays = is_wanted.unwrap_or_else(|| may_load(workspace, shard, begun.task));
             if !stays {
                 order(cx, key, begun.task, Chore::CancelPreload);
             }
@@ -71,7 +67,7 @@ impl Preloads {
             let (recipe, variable, on) =
                 (entry.declaration.recipe(saved, shard.index), entry.name(), cx.task_name(task));
             log_in!(info, cx.state(workspace), variable, shard = shard.index, %on, "loading a shard in case it is lost");
-            self.0.insert(key, (preload(cx, key, task), cx.now));
+            self.0.insert(key, preload(cx, key, task));
             order(cx, key, task, Chore::Preload(recipe));
         }
     }

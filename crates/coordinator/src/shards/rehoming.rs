@@ -68,6 +68,7 @@ impl HomeFinder {
         recovering: impl Iterator<Item = &'a Metadata>,
         is_proven: impl Fn(WorkspaceId) -> bool,
         is_saving: impl Fn(WorkspaceId) -> bool,
+        may_load: impl Fn(WorkspaceId, ShardId, TaskId) -> bool,
     ) -> BTreeMap<WorkspaceId, Rehoming> {
         if cx.now < self.due_at || cx.quiet_of_hosts() < QUIET || !cx.members.assembled {
             return BTreeMap::new();
@@ -129,13 +130,18 @@ impl HomeFinder {
         }
         (cx.members.lacks_room, cx.members.kept_room) = (lacks_room, kept_room);
         if rehomings.is_empty() {
-            self.review_preloads(cx, is_proven);
+            self.review_preloads(cx, is_proven, may_load);
         }
         rehomings
     }
 
     /// Has the shards read whose holders have all been away for as long as a machine may be silent.
-    fn review_preloads(&mut self, cx: &mut Context, is_proven: impl Fn(WorkspaceId) -> bool) {
+    fn review_preloads(
+        &mut self,
+        cx: &mut Context,
+        is_proven: impl Fn(WorkspaceId) -> bool,
+        may_load: impl Fn(WorkspaceId, ShardId, TaskId) -> bool,
+    ) {
         if self.preloads.is_empty() && cx.ledger.absences.is_empty() {
             return;
         }
@@ -144,7 +150,7 @@ impl HomeFinder {
         let cluster =
             cx.leaving_room_in_recovery(cx.staying_cluster(), &absent.iter().map(|it| it.id.0).collect());
         let wanted = self.preloads.choose(cx, &absent, cluster);
-        self.preloads.review(cx, wanted);
+        self.preloads.review(cx, wanted, may_load);
     }
 
     /// Rule: a workspace's shards are placed all together or not at all. Some of them could otherwise take the room that the

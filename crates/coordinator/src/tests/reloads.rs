@@ -117,13 +117,15 @@ fn a_shard_is_read_during_its_grace_where_it_would_go_and_nothing_is_undone_unti
             world.join(lost);
         }
         world.pass(seconds(20));
+        let [_, (task, cancellation)] = &world.preloads[..] else { panic!("{:?}", world.preloads) };
+        assert_eq!((*task, &cancellation.chore), (heir, &Chore::CancelPreload));
         if comes_back {
-            assert_eq!((world.preloads[1].0, &world.preloads[1].1.chore), (heir, &Chore::CancelPreload));
             assert_eq!(world.run(&mut client, "next"), Ok(3));
         } else {
-            assert_eq!((world.preloads.len(), home(&world)), (1, heir));
+            assert_eq!(home(&world), heir);
             let load = world.chores.iter().rfind(|it| it.shard == preload.shard).unwrap();
             assert_eq!(load.chore, Chore::Load(recipe));
+            assert!(load.id < cancellation.id, "the load would have begun afresh");
             assert!(matches!(world.run(&mut client, "next"), Err(Error::StepsLost(_))));
         }
     }
