@@ -387,6 +387,8 @@ The bound of 30 s rests on telling a stall from honest work, for each kind of wa
 
 Each buffer, queue and copy had an allowance of its own, or none.
 
+- [A rollback soon after a load read every shard on disk again](bugs/rollback_after_a_load_reads_every_shard.md)
+- [A preload outlived its use](bugs/preload_outlives_its_use.md)
 - [The reads of abandoned warm starts piled up on a task](bugs/abandoned_file_reads_escape_task_memory.md)
 - [The small writes of abandoned warm starts, and their ids, took any amount of a task's memory](bugs/abandoned_small_writes_escape_task_memory.md)
 - [The writes of abandoned warm starts took any amount of a task's memory](bugs/abandoned_writes_escape_task_memory.md)

@@ -144,7 +144,6 @@ So the clock stays. What stands in the way is the cache's size: 17 MB of a task'
 
 - **A step cannot reduce or recompute all the rows of a shard that is larger than its task's memory,** as `sw.norm` and a decay do. It is refused as it runs. A formula pulls its slices in one call, and would have to be resumable, as a search is.
 - A large `session.write` puts its new rows in a file before it writes them, so it needs the disk for them twice, and for [the old ones](one-way-to-disk.md).
-- **Steps do not resume on the rows that they need** while the rest of a shard loads, and a load could begin during the leader's 45 s of grace.
-- A save reads the disk on the task's own thread. On the real machines one had not ended after 10 s.
+- **Steps do not resume on the rows that they need** while the rest of a shard loads. [The true size on disk](the-true-size-on-disk.md) says why, and has the real run.
 - Agents that are started by hand on one disk must be told their shares (`--disk-share`), since the first cannot know of the others. The status has each task's room of both kinds, but not how much of its shards is in memory.
 - A join of shards that came to a task while another copy of their rows was there still copies them in one turn. A new copy of a plain table stores every row.
