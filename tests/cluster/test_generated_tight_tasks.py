@@ -6,6 +6,7 @@ The result is held to a serial run. `STEPWISE_TIGHT_SEEDS` runs more seeds.
 """
 
 import contextlib
+import math
 import os
 import random
 import signal
@@ -63,7 +64,7 @@ def largest_that_runs(cluster, model, has_disk):
     pytest.skip("its layers alone are too large, with their state and pending gradients")
 
 
-def disturb(cluster, workspace, draw, spoil):
+def disturb(cluster, workspace, draw, spoil, full):
     first, *others = draw.sample([node.machine for node in cluster.nodes("parameter")], MACHINES)
 
     def drain():
@@ -84,8 +85,10 @@ def disturb(cluster, workspace, draw, spoil):
     def fail_a_disk():
         eventually(is_whole)
         pid = next(it.pid for it in cluster.nodes("parameter") if it.machine == first)
+        full["from"] = time.monotonic()
         with spoil(pid, "full"):
             time.sleep(2)
+        full["until"] = time.monotonic()
         with spoil(pid, draw.choice(["broken", "stalled", "corrupt"])):
             time.sleep(5)
         # It may have misplaced a write, and not have found that out yet.
@@ -100,12 +103,13 @@ def disturb(cluster, workspace, draw, spoil):
             action()
 
 
-def loss_of(future, has_disk):
+def loss_of(future, submitted, full):
     """None if a full disk has refused the step, which must then have changed nothing."""
     try:
         return future.result().value
     except sw.StepFailed as error:
-        assert has_disk and "No space left" in str(error)
+        assert "No space left" in str(error)
+        assert full["from"] <= time.monotonic() and submitted <= full["until"], "the disk had room"
         return None
 
 
@@ -123,10 +127,12 @@ def test_a_step_that_has_run_goes_on_running(seed, has_disk, tmp_path):
     ):
         step, share, losses = largest_that_runs(cluster, model, has_disk)
         print(vars(model), share)
-        disturbing = pool.submit(disturb, cluster, step.session.workspace, random.Random(seed), spoil)
+        full = {"from": math.inf, "until": math.inf}
+        disturbing = pool.submit(disturb, cluster, step.session.workspace, random.Random(seed), spoil, full)
         while not disturbing.done():
+            submitted = time.monotonic()
             futures = [step.submit(model.feeds(len(losses) + index)) for index in range(4)]
-            losses += [loss_of(future, has_disk) for future in futures]
+            losses += [loss_of(future, submitted, full) for future in futures]
             time.sleep(0.05)
         disturbing.result()
     with sw.serial() as serial:
