@@ -932,6 +932,7 @@ Any request can be sent again, and any program run again.
 
 A slow, full or idle link looks like a dead one, and a stuck process can look well.
 
+- [A failing disk passed for a full one](bugs/failing_disk_passes_for_a_full_one.md)
 - [A client's thin link passed for silence](bugs/clients_thin_link_passes_for_silence.md)
 - [A full link makes a machine slow before the job's pace is known](bugs/full_link_is_slow_before_the_pace_is_known.md)
 - [A healed cut is reported when its link is next needed](bugs/healed_cut_is_reported_when_its_link_is_next_needed.md)

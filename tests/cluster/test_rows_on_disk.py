@@ -238,3 +238,23 @@ def test_a_folder_that_cannot_be_used_is_refused(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(sw.Error, match="--disk needs a folder"):
         local(tmp_path / "file")
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+def test_two_copies_outlast_a_disk_whose_first_failure_is_a_write(tmp_path, victim):
+    rows, width, batch, steps = 40_000, 256, 128, 300
+    with (
+        faulty_disks(tmp_path) as spoil,
+        sw.local(3, 1, machines=4, parameter_memory="12MiB", disk=tmp_path / "rows") as cluster,
+        cluster.session() as session,
+    ):
+        g = sw.Graph(copies=2)
+        table = g.variable("table", (rows, width), shards=2)
+        step = session.compile(updates=table.scatter_add(g.input("ids", (batch,), "int64"), 1.0))
+
+        def feeds(index):
+            return {"ids": (np.arange(batch) + index * batch) * 7919 % rows}
+
+        with spoil(cluster.nodes("parameter")[victim].pid, "broken"):
+            sw.fit(step, feeds, steps=steps, save_every=None)
+        assert session.read(table).sum(dtype="float64") == steps * batch * width

@@ -50,6 +50,14 @@ impl Device {
         self.loss.get().map(String::as_str)
     }
 
+    /// A disk that has no room may have some later. One that fails a write for any other reason is failing.
+    pub(crate) fn note_failed_write(&self, error: &io::Error) {
+        use io::ErrorKind::{FileTooLarge, OutOfMemory, QuotaExceeded, StorageFull};
+        if !matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge | OutOfMemory) {
+            self.note_loss(error);
+        }
+    }
+
     pub(crate) fn note_loss(&self, why: impl std::fmt::Display) {
         self.loss.get_or_init(|| format!("the task's disk (TMPDIR, or --disk) has lost some rows: {why}"));
     }

@@ -292,7 +292,10 @@ impl Log {
         {
             match request.wait() {
                 Ok(_) => self.end_first_write(),
-                Err(error) => self.write_error = Some(error.to_string()),
+                Err(error) => {
+                    self.device.note_failed_write(&error);
+                    self.write_error = Some(error.to_string());
+                }
             }
         }
     }
@@ -323,6 +326,7 @@ impl Log {
             let again = || self.write(segments).wait();
             request.and_then(|it| it.wait().ok()).map_or_else(again, Ok).map_err(|error| {
                 Probe::DiskRefusedRows.hit();
+                self.device.note_failed_write(&error);
                 unusable(error)
             })?;
             self.end_first_write();
