@@ -115,7 +115,7 @@ def loss_of(future, submitted, full):
 
 @pytest.mark.parametrize(
     ("seed", "has_disk"),
-    [*((it, False) for it in sorted({*SEEDS, *ONCE_FAILED})), *((it, True) for it in SEEDS)],
+    [*((it, False) for it in sorted({*SEEDS, *ONCE_FAILED})), *((it, True) for it in sorted({*SEEDS, 4}))],
 )
 def test_a_step_that_has_run_goes_on_running(seed, has_disk, tmp_path):
     model, memory = Model(seed), {"parameter_memory": f"{TASK_MIB}MiB", "compute_memory": "128MiB"}
