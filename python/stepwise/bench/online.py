@@ -5,12 +5,13 @@ from __future__ import annotations
 import collections
 import contextlib
 import dataclasses
+import functools
 import logging
 import multiprocessing
 import tempfile
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, cast
@@ -265,7 +266,10 @@ class _Server:
 
     def check(self) -> None:
         if self._failure is not None:
-            raise self._failure
+            # The loop would retry one of its own kinds of error, though whatever met this one has ended.
+            raise RuntimeError(
+                f"the server, the writer or a scorer failed: {self._failure}"
+            ) from self._failure
 
     def await_old(self) -> bool:
         self._has_old.wait()
@@ -311,17 +315,24 @@ def _score(
     batches = [ranker.clicks.feeds(SCORED_EXAMPLES, options.seed, 0, number, it) for it in range(256)]
     inputs = {name: ranker.graph.input(name, it.shape, it.dtype) for name, it in batches[0].items()}
     with sw.connect(where[0], where[1], credentials=where[2]) as session:
-        step = session.compile(ranker.tower(**inputs))
-        step.run(batches[0])
+        insist = functools.partial(_insist, session, end + GIVE_UP_SECONDS)
+        # On a busy host the faults may have begun by now.
+        step = insist(session.compile, ranker.tower(**inputs))
+        insist(step.run, batches[0])
         while (due := max(began + len(took) / SCORES_A_SECOND, time.monotonic())) < end:
             time.sleep(max(due - time.monotonic(), 0))
-            while time.monotonic() < end + GIVE_UP_SECONDS:
-                try:
-                    step.run(batches[len(took) % len(batches)])
-                    break
-                except sw.StepsLost as error:
-                    session.acknowledge(error)
-                except (sw.Unavailable, sw.Overloaded, sw.OutcomeUnknown, sw.ResultExpired):
-                    continue
+            insist(step.run, batches[len(took) % len(batches)])
             took.append(time.monotonic() - due)
     return took
+
+
+def _insist(session: sw.Session, deadline: float, call: Callable[[Any], Any], argument: object) -> Any:
+    """Makes a call again after each fault, and raises the last one's error at the deadline."""
+    while True:
+        try:
+            return call(argument)
+        except (sw.StepsLost, sw.Unavailable, sw.Overloaded, sw.OutcomeUnknown, sw.ResultExpired) as error:
+            if time.monotonic() >= deadline:
+                raise
+            if isinstance(error, sw.StepsLost):
+                session.acknowledge(error)
