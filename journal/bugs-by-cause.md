@@ -24,7 +24,7 @@ Each note in [`bugs/`](bugs) is listed once. The causes are model-labelled, from
 | [An earlier release](#an-earlier-release) | 23 |
 | [A cost grew with the workspace, and not with the work](#a-cost-grew-with-the-workspace-and-not-with-the-work) | 17 |
 | [An error, status or alert misled](#an-error-status-or-alert-misled) | 14 |
-| [A test was wrong](#a-test-was-wrong) | 5 |
+| [A test was wrong](#a-test-was-wrong) | 6 |
 
 ## A traced model differed from its source
 
@@ -1056,6 +1056,7 @@ A slow, full or idle link looks like a dead one, and a stuck process can look we
 ## A test was wrong
 
 - [The simulator's clients mended what the cluster had not](bugs/backups_family_hides_a_lost_save.md)
+- [A scorer of `bench online` dies in its compile](bugs/scorer_of_a_benchmark_dies_in_its_compile.md)
 - [The scenario `notices` waits for a layout that never comes](bugs/notices_scenario_waits_for_a_layout_that_never_comes.md)
 - [A put-back that is paused before it has read anything](bugs/put_back_that_is_paused_before_it_begins.md)
 - [The simulator removed a part that a later write had made](bugs/simulator_removes_a_later_write.md)
