@@ -248,6 +248,8 @@ Single runs on nine capped machines, or seven for the last two, of a busy box:
 
 None showed a fault of the planner's. One declaration did: a table whose four shards lie on two machines, and which has no parts, cannot be pooled beside them. Its steps took 10 s, against 2 with the shards on one.
 
+On six cores of a busy box, `dlrm` made 1.73, 1.34 and 1.31 times PyTorch's rate, in turns of 6 s. The figure to keep is 1.4 on 32 quiet cores, which was not timed again.
+
 ## The wide layer
 
 A sharded layer that replicas use went whole to each of them: 3 GB a step for a softmax of 256 MiB.
