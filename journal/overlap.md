@@ -203,7 +203,7 @@ Each holder's link carries 100 to 115 MB each way, so they are level. Towers tak
 So each offer now says how long its sender's tasks have lately taken over a step, and a holder serves the longest first (`worker::efforts`). By this table that should save up to 0.3 s.
 A holder could have timed its peers itself, but it cannot see when the other holders served them, so two holders' orders would never agree.
 
-On one box a slow machine went from last to first in every traced step. The steps took 2.2 s with that and 2.0 without, in one run each at a load of 300, which says nothing.
+On one box a slow machine went from last to first in every traced step. The steps took 2.2 s with that and 2.0 without, in one run each at a load of 300, which says nothing. **Its gain on real machines is still to be timed, and so is that of shares.**
 
 ### The processor
 
