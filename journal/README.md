@@ -137,7 +137,7 @@ and the wrong guesses. Designs that lost are in the history; each entry names th
 
 ## Checking it
 
-- [The seventeenth check of the promises](promise-check-17.md), and [the eighteenth](promise-check-18.md), with the tests that hold less
+- [The seventeenth check of the promises](promise-check-17.md), [the eighteenth](promise-check-18.md) and [the nineteenth](promise-check-19.md), with the tests that hold less
 - [The quick loop](the-quick-loop.md): from an edit to a verdict, and the time of an install
 - [The simulator](simulation.md), and [how it judges the time bound](judging-the-time-bound.md)
 - [A store that goes back](a-store-that-goes-back.md): backups, and a cluster that was fenced out

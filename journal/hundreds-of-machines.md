@@ -147,3 +147,7 @@ Each plan counted on all of its tasks' memory, so while one handed over to the n
 - A backup's host is chosen without regard to zones, and siblings are likely to share one.
 - On all tasks, the stalled holders that a free plan would leave out decide how early far rows come.
 - Far rows of a nested plan are relayed by every machine, the least steady included.
+
+## The replay
+
+The real run on 250 machines that lost ten of them equals its serial replay: 368 steps, with 0.08% of the large variables' rows compared. Its leader was not killed.

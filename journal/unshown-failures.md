@@ -7,6 +7,9 @@ These were seen, or are admitted by the documents. None has a fix, or a test tha
 - `flaky-stores` 1620034214 at `93fd3a5b`: a save that was queued behind others was confirmed after 33.3 s, while the store was slow, hung and lost its mounts. Whether the system or the judge of time is wrong was not settled.
 - `relapses` 410488174 at `f863f90e`: a step failed 15 s after a cut, and 25.1 s after the last commit ahead of it. That keeps the promise, but the judge of time allows 25.
 - `named-backups` 600003359 at about `b56131ac`: a scrub that two crashes of the leader restarted succeeded after 33.3 s. It was the only failure in 4,000 fresh seeds, and its plans have no backups. It reads about 113 files, two at a time, and never goes 9 s without one. The documents count each file as headway and the simulator's judge does not, so the judge is probably wrong. It is unchanged.
+- `rows-on-disk`, 2 of 1,500 seeds at `a26c76b8`: `PlacementError` outlasts a full disk by 1 s, since the leader repeats a load's failure. The check [was widened for it](promise-check-19.md#tests-that-changed), and the system was not mended.
+- `rows-on-disk` 2333 at `a26c76b8`: a wait of 31.8 s, with slices of one row. With 512 rows it was 7.3 s.
+- `tests/judges/test_notices_scenario.py` failed once at a load of 500, with copies still missing after 100 s. They took 28, 32 and about 85 s in three more runs, and 26 to 57 with `3369f216`.
 
 ## On tight tasks
 

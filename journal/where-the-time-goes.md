@@ -207,6 +207,77 @@ With frozen agents the job keeps 74 to 80% of its calm rate, where 85% is wanted
 
 **The questions for 60 machines.** What do owners' spares, quicker recasts and moving a stalled holder's shards each gain? Does any compute machine's death still end an epoch? And for `dlrm`, what do shares by speed and grants gain?
 
+**The planner's choice is now within 1.3 times its bare frames. On all tasks, neither [spares](posts.md) nor [the account](one-account.md) has shown a gain,** and every absolute target is still missed.
+There were two sets of machines, which cannot be compared. Our builds had no LTO, and stayed up side by side.
+
+### Each change by itself
+
+Two turns of 20 s with one save, start included, on all tasks. The build had spares and the account as first written, before `8104ba09` changed when backups wake.
+
+| ms a step; the slowest 1% of gaps | First turn | Second |
+|---|---|---|
+| `3369f216` | 57 | 85 |
+| `be6739f7`: backups, but none for owners | 24.7; 93 | 24.2; 107 |
+| Spares, with recasts as before and no shard moving | 23.3; 95 | 23.7; 65 |
+| And recasts by the account | 34.8; 100 | 35.1; 129 |
+| And shards leaving stalled holders | 24.0; 73 | 27.4; 131 |
+
+Each row is a cluster with its own history, so the fourth may only have kept a bad holder. Twelve, 18 and 25 owners took 26, 25 and 28 ms. Of the work, 26 to 39% was repeated.
+An owner that was frozen for 3 s made no pause that stands out. Another was killed, and that run's two epochs and its pause of 0.32 s were, by the leader's log, a holder's move. Its 1,151 steps equal their replay.
+
+### The main job
+
+Three turns of `8104ba09`, each of 18 s with one save. The prototype ran once they had ended, and found 46% of the time stolen. The hand-written code gave no figure.
+
+| | `3369f216` | `8104ba09` | Ratio | Target |
+|---|---|---|---|---|
+| All tasks, steps a minute | 1,661, 1,238, 1,129 | **1,790, 1,732, 2,399** | 1.08, 1.40, 2.12 | 2 |
+| The same, with the account's recasts and moves off | | 1,836, 1,695, 2,003 | | |
+| A step, ms; the prototype with spares took 19.4 | 36, 48, 53 | 33.5, 34.7, 25.0 | 1.73, 1.79, 1.29 of it | 18 ms; 1.25 |
+| Between commits, ms: typical; slowest 1% | | 26, 26, 22; 110, 123, 67 | 4.3, 4.7, 3.0 | Under 3 |
+| Work repeated | | 18, 14, 15% | | 25% |
+| The planner's choice, steps a minute | 2,291, 2,507, 2,047 | **3,828, 3,184, 3,199** | 1.67, 1.27, 1.56 | |
+| A step, ms; the bare frames took 15.2 | 26, 24, 29 | 15.7, 18.8, 18.8 | 1.03, 1.24, 1.23 of it | 15 ms; 1.3 |
+
+A machine gave 98% of its results first at the median, and 4 to 19% at the least.
+
+**On all tasks this build is probably slower than `be6739f7`.** These are three later turns on the same machines, of 14 s with no save. The first fell in a bad spell.
+
+| | Steps a minute | Typical gap, ms | Work repeated |
+|---|---|---|---|
+| `be6739f7` | 754, 2,324, 1,789 | 25, 20, 22 | 32, 31, 31% |
+| `8104ba09` | 815, 1,776, 1,573 | 40, 25, 31 | 13, 17, 20% |
+
+The very first run on all tasks had three epochs and a pause of 0.99 s. That is what a holder's move beside a save had looked like before, and we did not read its log. **The limit is about 9 ms,** as counted above.
+
+| ms after the last replica of the step before, all tasks, 15 traced steps | Half | 90% | Last |
+|---|--:|--:|--:|
+| Rows from shards have come | -117 | -106 | -26 |
+| Gradients of the step before are sent | -7.1 | -2.2 | 3.5 |
+| Owners have updated | 6.8 | 8.2 | 15.8 |
+| Values from owners have come | 22.1 | 24.1 | 28.0 |
+| Replicas end | 23.6 | 27.7 | **32.4** |
+| Shards have written | 25.4 | 30.9 | 30.9 |
+
+Up to the 90%, compute machines were 10% computing, 24% sending or receiving, 0% on disk and 66% waiting, of which 36 points were for transfers between others. By the kernels' counters they were 7% in programs, 18% in the kernel, 11% stolen and 63% idle.
+The replicas' long tail is down from 19 ms to 5. **The owners' is 8 ms, and it was one owner,** last to update in 11 of the 15 steps, by 10.5 ms.
+
+**What stands in the way.** That owner had a spare, and was waited for all the same. We infer that one which is steadily late by a third of a step has become the *usual* spread, for which nothing is woken now: the work repeated fell by half with that rule.
+The prototype's slowest 1% was 30 ms against our 67 to 123, so the tail is ours to take. Time `8104ba09` against its parent on 60 machines before anything else. It was made for 250, where backups had repeated nearly everything.
+
+### `dlrm`
+
+[The first machines' runs](overlap.md#on-60-calmer-machines) made 27.9 steps a minute. These are single runs of 26 s on the busier ones, with 3 in flight and no save, in this order. Each has about nine steps, and none was replayed.
+
+| | Default | Slowest not served first | Default | No grants | Slowest not served first | bfloat16 |
+|---|--:|--:|--:|--:|--:|--:|
+| Steps a minute, start included | 13.9 | 14.7 | 19.6 | 15.7 | 15.9 | 19.2 |
+| In the second half | 18.2 | 17.3 | 20.4 | 16.1 | 17.4 | 24.4 |
+| First step, s | 11.1 | 7.0 | 7.2 | 7.3 | 8.6 | 7.2 |
+
+Both switches lost in the second halves, by no more than the two defaults differ, so both mechanisms stay with a weak case. Five runs of the six left some tasks without towers, so shares did move.
+`3369f216` had not ended after 55 s and gave no figure. Slow machines and two copies were not run.
+
 ## How a trace makes the table
 
 **Problem.** The first tables came from a script that knew the main job: it looked for `matmul` and `keep`. And a trace gave up after 10 s, so with 8 steps of `dlrm` in flight it ended before any traced step had run its towers.

@@ -17,7 +17,7 @@ pub fn is_disagreement(why: &str) -> bool {
 
 pub fn check(evidence: &Evidence) -> Verdict {
     for call in &evidence.calls {
-        let Some(Error::Invalid(why)) = call.error() else { continue };
+        let Some(Error::Invalid(why) | Error::Unconfirmed(why)) = call.error() else { continue };
         if !is_disagreement(why) {
             continue;
         }
