@@ -98,3 +98,10 @@ It has been tried on tables that the `deltalake` package wrote, in a folder and 
 - A segment is not shuffled with others, so a backlog of large files is read a file at a time.
 - A dataset that stops following must be told once what has been read.
 - `drop_remainder` is refused. It would need a segment's last rows to pass into the next.
+
+## On real machines again
+
+The question was whether a delta from the newer saves alone meets the 5 s. This is one run of `8104ba09` for 40 s, on 8 compute and 10 parameter machines of 4 cores, with SeaweedFS on three small ones as the bucket and the store. The hosts were busy.
+
+**The slowest 1% of files took 30 s, and the median 23.** Each row was in the weights once. Training made 68,294 examples a second, so it fell behind the 96,000 that landed, and a file waited 9.2 s at the median to be trained on.
+It then waited 12.2 s to be served. A save took 6.3 s, an export of 322 MB 1.5, and reading it 0.7. So the save stands in the way, and no longer the export. Scores took 92 ms, and 205 at the slowest 1%. No machine was killed.
